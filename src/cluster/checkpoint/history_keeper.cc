@@ -136,18 +136,20 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   }
   const uint64_t expired_id =
       std::max(released_end_id_, ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms)));
-  const auto remove_checkpoints = [&](uint64_t intact_id, absl::FunctionRef<bool(uint64_t)> may_thin) {
+  const auto remove_checkpoints = [&](uint64_t intact_id, HistoryPolicy::ThinningPredicate may_thin) {
     DatabaseHistory history = root.history;
     policy.remove_checkpoints(history, exports_, expired_id, intact_id, may_thin);
     return history;
   };
   // The probe is outdated if this update has waited for a refused one.
   const bool is_probe_recent = get_current_time() - probe_time < ErrorReporter::kFullStoreRetryPeriod;
-  const absl::btree_set<uint64_t> verified_ids = verifier_.take_verified_ids();
-  root.history = remove_checkpoints(is_probe_recent ? thinning_start_id : UINT64_MAX,
-                                    [&](uint64_t id) { return verified_ids.contains(id); });
+  const ThinningVerifier::PredecessorIds verified_ids = verifier_.take_verified_ids();
+  const auto is_verified = [&](uint64_t id, uint64_t predecessor_id) {
+    return verified_ids.contains(id) && verified_ids.at(id) == predecessor_id;
+  };
+  root.history = remove_checkpoints(is_probe_recent ? thinning_start_id : UINT64_MAX, is_verified);
   absl::btree_set<uint64_t> candidate_ids;
-  remove_checkpoints(intact_id_, [&](uint64_t id) { return candidate_ids.insert(id).second; });
+  remove_checkpoints(intact_id_, [&](uint64_t id, uint64_t) { return candidate_ids.insert(id).second; });
   is_thinning_due_ = !candidate_ids.empty();
   verifier_.set_candidates(std::move(candidate_ids));
   if (root.history == root_.root.history && !policy.is_age_update_due(root, ages_.measure_ages(root)))

@@ -71,18 +71,6 @@ void ThinningVerifier::set_candidates(absl::btree_set<uint64_t> checkpoint_ids) 
   candidates_changed_.notify_all();
 }
 
-absl::btree_set<uint64_t> ThinningVerifier::take_verified_ids() {
-  absl::btree_set<uint64_t> readable_ids;
-  for (const KeptCheckpoint& kept : root_.history.checkpoints) {
-    if (!kept.is_retired()) readable_ids.insert(kept.checkpoint.id);
-  }
-  absl::btree_set<uint64_t> verified_ids;
-  for (const auto& [id, predecessor_id] : std::exchange(predecessor_ids_, {})) {
-    if (readable_ids.contains(predecessor_id)) verified_ids.insert(id);
-  }
-  return verified_ids;
-}
-
 bool ThinningVerifier::is_candidate_due(uint64_t checkpoint_id) const {
   return candidate_ids_.contains(checkpoint_id) && !predecessor_ids_.contains(checkpoint_id) &&
          (!retries_.contains(checkpoint_id) || retries_.at(checkpoint_id).time <= get_current_time());

@@ -11,14 +11,16 @@ namespace fstore {
 // it checks only the presence.
 class ThinningVerifier {
  public:
+  using PredecessorIds = absl::btree_map<uint64_t, uint64_t>;
+
   // `root` is the primary's current one. `max_reread_delay` limits the delay between two passes over the log after
   // one checkpoint. Starts at once.
   ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector, Duration max_reread_delay);
 
   // Replaces the ids of the checkpoints that are to be verified.
   void set_candidates(absl::btree_set<uint64_t> checkpoint_ids);
-  // Returns the ids of the checkpoints that have passed since the last call, and whose predecessor is still readable.
-  absl::btree_set<uint64_t> take_verified_ids();
+  // Maps the id of each checkpoint that has passed since the last call to the only predecessor for which that holds.
+  PredecessorIds take_verified_ids() { return std::exchange(predecessor_ids_, {}); }
 
  private:
   struct Retry {
@@ -41,9 +43,9 @@ class ThinningVerifier {
   const GarbageCollector& collector_;
   Duration max_reread_delay_;
   absl::btree_set<uint64_t> candidate_ids_;
-  absl::btree_map<uint64_t, uint64_t> predecessor_ids_;  // By the id of a checkpoint that has passed.
-  absl::btree_map<uint64_t, Retry> retries_;             // By the id of a checkpoint that has failed.
-  absl::btree_map<uint64_t, TimePoint> reread_times_;    // No batch starts at the checkpoint with this id until then.
+  PredecessorIds predecessor_ids_;                     // By the id of a checkpoint that has passed.
+  absl::btree_map<uint64_t, Retry> retries_;           // By the id of a checkpoint that has failed.
+  absl::btree_map<uint64_t, TimePoint> reread_times_;  // No batch starts at the checkpoint with this id until then.
   Signal candidates_changed_;
   TaskGroup tasks_;
 };

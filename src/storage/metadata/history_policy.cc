@@ -87,7 +87,7 @@ uint64_t HistoryPolicy::find_window_start(const DatabaseHistory& history, uint64
 }
 
 void HistoryPolicy::retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id,
-                                             absl::FunctionRef<bool(uint64_t)> may_thin) const {
+                                             ThinningPredicate may_thin) const {
   std::vector<KeptCheckpoint*> readable;
   for (KeptCheckpoint& kept : history.checkpoints) {
     if (!kept.is_retired() && kept.checkpoint.id >= start_id) readable.push_back(&kept);
@@ -95,7 +95,7 @@ void HistoryPolicy::retire_close_checkpoints(DatabaseHistory& history, uint64_t 
   for (size_t index = 1, needed_index = 0; index + 1 < readable.size(); ++index) {
     const KeptCheckpoint& next = *readable[index + 1];
     if (get_distance(next.time_ms, readable[needed_index]->time_ms) > get_max_gap_ms(get_age_ms(next)) ||
-        !may_thin(readable[index]->checkpoint.id)) {
+        !may_thin(readable[index]->checkpoint.id, readable[needed_index]->checkpoint.id)) {
       needed_index = index;
     } else {
       record_rare_branch("history thinned");
@@ -105,8 +105,7 @@ void HistoryPolicy::retire_close_checkpoints(DatabaseHistory& history, uint64_t 
 }
 
 void HistoryPolicy::remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports,
-                                       uint64_t expired_id, uint64_t intact_id,
-                                       absl::FunctionRef<bool(uint64_t)> may_thin) const {
+                                       uint64_t expired_id, uint64_t intact_id, ThinningPredicate may_thin) const {
   const uint64_t start_id = find_window_start(history, expired_id);
   retire_close_checkpoints(history, std::max(start_id, intact_id), may_thin);
   remove_checkpoints_before(start_id, history, exports);

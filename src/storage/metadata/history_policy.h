@@ -31,6 +31,9 @@ void remove_checkpoints_before(uint64_t checkpoint_id, DatabaseHistory& history,
 // All times are Unix times in milliseconds.
 class HistoryPolicy {
  public:
+  // `predecessor_id` is the checkpoint from which the positions after checkpoint `id` would then be restored.
+  using ThinningPredicate = absl::FunctionRef<bool(uint64_t id, uint64_t predecessor_id)>;
+
   HistoryPolicy(uint64_t window_ms, uint64_t now_ms, Duration interval = kKeptCheckpointInterval);
 
   // True if the newest checkpoint of `root` should be added to its history.
@@ -44,9 +47,9 @@ class HistoryPolicy {
   // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
   [[nodiscard]] uint64_t find_window_start(const DatabaseHistory& history, uint64_t expired_id) const;
   // Removes the checkpoints before find_window_start(), and thins those from `intact_id` on. It calls `may_thin`
-  // with the id of each checkpoint that thinning would remove.
+  // for each checkpoint that thinning would remove.
   void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports, uint64_t expired_id,
-                          uint64_t intact_id, absl::FunctionRef<bool(uint64_t)> may_thin) const;
+                          uint64_t intact_id, ThinningPredicate may_thin) const;
   // Returns the oldest checkpoint that can become the start of the window if a primary, whose window is still
   // `stored_window_ms`, thins the checkpoint `start_id` from find_window_start().
   [[nodiscard]] uint64_t find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,
@@ -58,8 +61,7 @@ class HistoryPolicy {
  private:
   [[nodiscard]] uint64_t get_age_ms(const KeptCheckpoint& kept) const;
   [[nodiscard]] uint64_t get_max_gap_ms(uint64_t age_ms) const;
-  void retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id,
-                                absl::FunctionRef<bool(uint64_t)> may_thin) const;
+  void retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id, ThinningPredicate may_thin) const;
 
   uint64_t window_ms_;
   uint64_t now_ms_;

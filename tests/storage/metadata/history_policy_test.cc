@@ -25,7 +25,7 @@ class HistoryPolicyTest : public testing::Test {
       }
       const HistoryPolicy policy = make_policy();
       if (policy.is_checkpoint_due(root_)) kept_.push_back(root_.make_kept_checkpoint(now_ms_, make_pack_id(1, 0)));
-      policy.remove_checkpoints(root_.history, exports_, UINT64_MAX, 0, [](uint64_t) { return true; });
+      policy.remove_checkpoints(root_.history, exports_, UINT64_MAX, 0, [](uint64_t, uint64_t) { return true; });
     }
   }
   void begin_export(LeaseId lease) {
