@@ -267,8 +267,7 @@ Task<Status> Destination::list_objects() {
     const std::optional<PackId> pack = parse_pack_key(key);
     if (pack && key_namespace == key_namespace_) {
       pack_sizes_[*pack] = object.size;
-    } else if (pack || parse_checkpoint_key(key) || (is_hot_set_key(key) && !is_erased_hot_set_size(object.size))) {
-      // A follower that has read the previous copy has sampled its keys.
+    } else if (pack || parse_checkpoint_key(key)) {
       unneeded_keys_.push_back(std::move(object.key));
     }
     return primary_key.empty();
@@ -402,13 +401,27 @@ Task<Result<std::string>> Destination::replace_object(std::string key, std::opti
   co_return result;
 }
 
-// They were listed before the root was written, so none belongs to a primary that has started since.
 Task<Result<size_t>> Destination::delete_unneeded_objects() {
-  // Erasing a hot set takes a PUT, which a full store may accept only after the deletions.
-  std::ranges::partition(unneeded_keys_,
-                         [](const std::string& key) { return !is_hot_set_key(KeyNamespace::split_key(key).second); });
+  // They were listed before the root was written, so none belongs to a primary that has started since.
   FSTORE_CO_RETURN_IF_ERROR(co_await delete_objects(unneeded_keys_));
+  // Erasing a hot set takes a PUT, which a full store may accept only after the deletions.
+  FSTORE_CO_RETURN_IF_ERROR(co_await erase_hot_sets());
   co_return deleted_count_;
+}
+
+// A follower on the previous copy has sampled its keys. It writes them only to an object that it had created before the
+// root was replaced, which this listing therefore shows.
+Task<Status> Destination::erase_hot_sets() {
+  store_.set_key_namespace({});
+  const Result<inspect::ObjectSizes> sizes = co_await retry_while_unavailable(
+      retry_timeout_, [&] { return inspect::list_all_objects(store_, std::string(kHotSetKeyPrefix)); });
+  FSTORE_CO_RETURN_IF_ERROR(sizes);
+  std::vector<std::string> stored_keys;
+  for (const auto& [key, size] : *sizes) {
+    if (is_hot_set_key(KeyNamespace::split_key(key).second) && !is_erased_hot_set_size(size))
+      stored_keys.push_back(key);
+  }
+  co_return co_await delete_objects(stored_keys);
 }
 
 Task<Status> Destination::delete_objects(std::span<const std::string> stored_keys) {

@@ -69,6 +69,7 @@ class Destination {
   Task<Result<T>> read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const;
   [[nodiscard]] bool is_written_by_primary(std::string_view key) const;
   Task<Status> list_objects();
+  Task<Status> erase_hot_sets();
   Task<Status> delete_objects(std::span<const std::string> stored_keys);
   [[nodiscard]] Result<Root> make_root(const Checkpoint& source_checkpoint);
   Task<Status> write_checkpoint(const Catalog& catalog, Root& root);

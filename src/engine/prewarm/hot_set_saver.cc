@@ -4,6 +4,7 @@
 
 #include "runtime/base/pacer.h"
 #include "storage/metadata/etag_form.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
@@ -15,6 +16,13 @@ constexpr size_t kMinSlotCount = 4096;
 constexpr size_t kMaxSlotCount = 131'072;
 constexpr size_t kSlotsPerStep = 1024;
 constexpr Duration kEncodingPeriod = 1s;
+
+// Fails only with kUnavailable, after which a purge repeats the erasure.
+Task<Status> check_stored_database(ObjectStore& store) {
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  if (root && root->database_id == store.get_bound_database_id()) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "{}", root ? "the store holds another database" : root.error().message);
+}
 
 }  // namespace
 
@@ -62,6 +70,8 @@ Task<Status> HotSetSaver::save_hot_set() {
   if (has_error_code(etag, ErrorCode::kNotFound)) co_return Status();
   FSTORE_CO_RETURN_IF_ERROR(etag);
   has_stored_object_ = true;
+  // `fstore copy` erases only the hot sets that exist once it has replaced the root.
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_stored_database(store_));
   PutRequest request{.key = prewarmer_.get_hot_set_key(), .if_match_etag = std::move(*etag)};
   request.body = co_await encode_hot_set();
   etag = co_await store_.put_object(request);
