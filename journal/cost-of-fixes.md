@@ -53,5 +53,7 @@ A transaction of the PHP example takes [one more round trip](bug-php-crashes-on-
 A follower that catches up [repeats the GET](bug-catch-up-downloads-large-segments-serially.md) of a segment that exceeds its share of the window, more than once if sizes vary widely.
 
 Thinning [reuses no verification](bug-thinning-reuses-outdated-verification.md). With frequent imports it reads the log again, and keeps a checkpoint for up to 5 minutes longer.
+With an import every 1.4 s, an independent tester (a model) saw 6 to 9 kept checkpoints instead of 3. Since that measurement, a checkpoint [whose predecessor has changed](bug-thinning-behind-unverified-predecessor.md) is also verified again.
 
 A backup keeps one [empty hot set](bug-minio-recreates-deleted-objects.md) per key namespace and follower that ran on it.
+Saving a hot set [takes a GET of the root](bug-copy-misses-concurrent-hot-set.md), and `fstore copy` one more listing. A copy fails if the store becomes full after its root and refuses to empty a hot set.
