@@ -257,9 +257,15 @@ Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std
 
 Task<Status> GarbageCollector::confirm_root() {
   while (get_current_time() >= confirmation_expiry_time_) {
+    // One pause during two concurrent reads would count as the store's latency.
+    if (std::exchange(is_reading_root_, true)) {
+      co_await sleep_for(kDeletionPollInterval);
+      continue;
+    }
     const TimePoint start_time = get_current_time();
     // It fails for a root that is older than one that this process has seen.
     const Result<StoredRoot> stored = co_await roots_.read_root();
+    is_reading_root_ = false;
     FSTORE_CO_RETURN_IF_ERROR(stored);
     // A later term may descend from an older root.
     if (stored->root.term != root_.term) {

@@ -116,6 +116,7 @@ class GarbageCollector {
   std::optional<Root> backed_up_root_;  // Of the last attempt.
   TimePoint backup_time_ = kDistantPast;
   bool is_retrying_root_backup_ = false;
+  bool is_reading_root_ = false;
   RootBackupName newest_backup_name_;  // Of those that have been listed.
   Signal deletion_scheduled_;
   TaskGroup requests_;
