@@ -39,6 +39,19 @@ Task<Status> check_manifest_lost(ObjectStore& store, CheckpointName name, Error 
   co_return tl::unexpected(std::move(error));
 }
 
+// Reads the last of `names` that is not lost, and removes the names after it.
+Task<Result<std::optional<Manifest>>> read_last_intact_manifest(ObjectStore& store,
+                                                                std::vector<CheckpointName>& names) {
+  for (; !names.empty(); names.pop_back()) {
+    const std::string key = get_manifest_key(names.back());
+    Result<Manifest> manifest =
+        co_await retry_while_not_found([&] { return read_object<Manifest>(store, {key, {}, Priority::kControl}); });
+    if (manifest) co_return std::move(*manifest);
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_manifest_lost(store, names.back(), manifest.error()));
+  }
+  co_return std::nullopt;
+}
+
 // Returns the first slot from `slot` on, and before `end`, that no listed segment fills.
 Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
   ListRequest request{.prefix = "log/", .priority = Priority::kControl};
@@ -129,18 +142,20 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
   FSTORE_CO_RETURN_IF_ERROR(objects);
   // The manifests of lower terms are those of an unfinished `fstore copy`.
   const Term min_term = root.origins.empty() ? term : std::max(term, root.origins.back().first_term);
-  std::optional<LaterCheckpoint> later;
+  std::vector<CheckpointName> later_names;
   bool is_id_reused = false;  // The later checkpoint may then have another predecessor.
   for (const ObjectSummary& object : *objects) {
     const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
     if (!name || name->term < min_term || object.key != get_manifest_key(*name)) continue;
     if (name->id <= root.checkpoint.id) {
       is_id_reused = is_id_reused || name->term > term;
-    } else if (!later || std::pair(name->id, name->term) > std::pair(later->name.id, later->name.term)) {
-      later = LaterCheckpoint{*name};
+    } else {
+      later_names.push_back(*name);
     }
   }
-  if (!later) co_return later;
+  if (later_names.empty()) co_return std::nullopt;
+  std::ranges::sort(later_names, {}, [](CheckpointName name) { return std::pair(name.id, name.term); });
+  std::optional<LaterCheckpoint> later = LaterCheckpoint{later_names.back()};
   const bool is_next = later->name.id == root.checkpoint.id + 1 && !is_id_reused;
   // Usually the primary has published checkpoints since `root` was read, and the probes of all its packs are needless.
   if (!is_next) {
@@ -149,13 +164,11 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
     if (*has_changed) co_return later;
   }
 
-  const std::string key = get_manifest_key(later->name);
-  const Result<Manifest> manifest =
-      co_await retry_while_not_found([&] { return read_object<Manifest>(store, {key, {}, Priority::kControl}); });
-  if (!manifest) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await check_manifest_lost(store, later->name, manifest.error()));
-    co_return later;
-  }
+  const Result<std::optional<Manifest>> intact_manifest = co_await read_last_intact_manifest(store, later_names);
+  FSTORE_CO_RETURN_IF_ERROR(intact_manifest);
+  const std::optional<Manifest>& manifest = *intact_manifest;
+  if (!manifest) co_return later;
+  const std::string key = get_manifest_key(later_names.back());
   // After the first claim of a duplicate, the position tells such a manifest.
   if (const LogPoint& point = manifest->checkpoint.point;
       point != root.checkpoint.point && point.position < root.skip_position_gap(point.position)) {
@@ -173,7 +186,8 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
                           root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
                           **missing_key)};
   const std::optional<LogSlot> slot = parse_log_key(**missing_key);
-  if (!is_next || (slot && slot->sequence >= applied_end_sequence)) co_return tl::unexpected(std::move(error));
+  if (!is_next || key != get_manifest_key(later->name) || (slot && slot->sequence >= applied_end_sequence))
+    co_return tl::unexpected(std::move(error));
   later->missing_object_error = std::move(error);
   co_return later;
 }
