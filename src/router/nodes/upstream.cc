@@ -37,6 +37,8 @@ void Upstream::flush_output() {
   clear_buffer(output_);
 }
 
+bool Upstream::has_received_noauth() const { return has_received_noauth_ || is_error(incomplete_reply_, "NOAUTH"); }
+
 bool Upstream::is_reply_prompt(const Attempt& attempt) const {
   return !was_held_back_ && pool_.get_time() - attempt.send_time <= kMaxPromptLatency;
 }
@@ -146,8 +148,9 @@ void Upstream::finish_attempt(std::string_view reply) {
     const Duration latency = node_.receive_time - std::exchange(start_time_, node_.receive_time);
     if (!is_error_reply_ && latency > 0s) pool_.balancer_.record_latency(node_, attempt.latency_class, latency);
   }
+  has_received_noauth_ = has_received_noauth_ || is_error(reply, "NOAUTH");
   // A skipped error can have been NOAUTH, which for SNAPSHOT.END would leave the snapshot in place.
-  if (is_error(reply, "NOAUTH") || (is_error_reply_ && reply.empty() && !is_timed(attempt))) is_logged_out_ = true;
+  if (has_received_noauth_ || (is_error_reply_ && reply.empty() && !is_timed(attempt))) is_logged_out_ = true;
   if (owner_ != nullptr) owner_->receive_reply(*this, attempt, reply);
 }
 

@@ -57,6 +57,8 @@ class Upstream final : private Stream::Handler {
   [[nodiscard]] bool was_connected() const { return login_time_ != kNoDeadline; }
   // A time before the node authenticated this connection.
   [[nodiscard]] TimePoint get_login_time() const { return login_time_; }
+  // True if the reply to an attempt has begun with NOAUTH. The node then executes none of the remaining attempts.
+  [[nodiscard]] bool has_received_noauth() const;
   [[nodiscard]] bool is_late() const { return is_late_; }
   // True if a reply may have aged in the socket while the router did not receive.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
@@ -131,7 +133,8 @@ class Upstream final : private Stream::Handler {
   bool is_receiving_ = true;
   bool was_held_back_ = false;
   bool is_reusable_ = true;
-  bool is_logged_out_ = false;
+  bool is_logged_out_ = false;  // Also if that is only possible.
+  bool has_received_noauth_ = false;
   bool is_closed_ = false;
   // Of the reply that is being received:
   bool is_skipping_reply_ = false;

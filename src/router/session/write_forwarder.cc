@@ -175,11 +175,13 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
   const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
   if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
+  // A node closes a connection that sends much after its login has ended.
+  const bool is_logged_out = upstream.has_received_noauth();
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     // A node executes nothing of a write whose end it never receives.
-    if (stays_open || request.end_offset <= upstream.get_transmitted_offset()) {
+    if (stays_open || (!is_logged_out && request.end_offset <= upstream.get_transmitted_offset())) {
       record_rare_branch("router answered a write with INDETERMINATE");
       context_.counters.indeterminate_writes.increment();
       indeterminate_term_ = upstream_term_;
@@ -188,9 +190,9 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
                           : failure == Failure::kTimeout
                               ? "-INDETERMINATE the primary does not answer the router\r\n"
                               : "-INDETERMINATE the router lost its connection to the primary\r\n");
-    } else if (failure == Failure::kLoginRefused) {
+    } else if (failure == Failure::kLoginRefused || (is_logged_out && !session_.is_rejection_outdated(upstream))) {
       fail_write(request, kNoAuthReply);
-    } else if (upstream.was_connected() && ++request.loss_count >= kMaxLossCount) {
+    } else if (upstream.was_connected() && !is_logged_out && ++request.loss_count >= kMaxLossCount) {
       context_.counters.unavailable_writes.increment();
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {

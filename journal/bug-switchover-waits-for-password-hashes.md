@@ -1,0 +1,11 @@
+# A switchover fails the writes of users with chosen passwords (open)
+
+**Found by** an independent tester (a model) of the router.
+
+**Symptom.** With 200 routed users with chosen passwords, `PROMOTE` failed 98 writes with `UNAVAILABLE`. With generated passwords it failed none.
+
+**Cause.** The successor computes one scrypt hash for each user that it has not seen, on two threads. The router's wait for a primary ends first.
+
+**No fix was attempted.** The router would have to log each user in on every candidate in advance.
+
+**Test.** `test_switchover_fails_no_write_of_users_with_chosen_passwords`, an expected failure.

@@ -1,0 +1,82 @@
+"""A changed password hash ends the logins of the router's pooled connections."""
+
+import pytest
+
+from harness.client import get_error_code
+from harness.router import spawn_router
+from harness.security import DEFAULT_USERS, SecureCluster, format_user_line, get_password, wait_for_log
+from harness.waiting import wait_until
+
+# It exceeds the input that a node accepts without a login.
+LARGE_TRANSACTION = [
+    ["MULTI"],
+    ["ROW.INCRBY", "shop1:t", "n", 1],
+    ["ROW.PUT", "shop1:t", "key", bytes(20_000)],
+    ["EXEC"],
+]
+
+
+def start_router(secure, primary):
+    router = spawn_router(secure.cluster, [primary.address], **secure.get_node_options() | {"users_file": False})
+    wait_until(lambda: secure.connect(router.port, "admin"), "the router accepts a login")
+    return router
+
+
+@pytest.fixture
+def servers(cluster):
+    secure = SecureCluster(cluster)
+    primary = secure.start_primary()
+    router = start_router(secure, primary)
+    secure.connect(router.port, "shop1").write("TABLE.CREATE", "shop1:t")
+
+    def set_password(password):
+        secure.user_lines["shop1"] = format_user_line("shop1", DEFAULT_USERS["shop1"], password)
+        secure.write_users_file()
+        wait_for_log(primary, "reloaded the users")
+
+    return lambda: secure.connect(router.port, "shop1"), set_password
+
+
+def test_large_transaction_of_a_new_login_commits_once(servers):
+    connect_client, set_password = servers
+    set_password(get_password("shop1"))
+    client = connect_client()
+    assert [get_error_code(reply) for reply in client.call_pipelined(LARGE_TRANSACTION)] == [None] * 4
+    assert client.read_latest("ROW.GET", "shop1:t", "n") == b"1"
+
+
+def test_large_transaction_with_a_replaced_password_gets_noauth(servers):
+    connect_client, set_password = servers
+    client = connect_client()
+    set_password("another-password")
+    assert get_error_code(client.call_pipelined(LARGE_TRANSACTION)[-1]) == "NOAUTH"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the router cannot tell a revoked login from an older pooled one")
+def test_snapshot_with_a_replaced_password_gets_noauth(servers):
+    connect_client, set_password = servers
+    client = connect_client()
+    client.read("SNAPSHOT.BEGIN")
+    set_password("another-password")
+    client.expect_error("NOAUTH", "ROW.GET", "shop1:t", "key")
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(raises=AssertionError, reason="the successor first hashes each chosen password")
+def test_switchover_fails_no_write_of_users_with_chosen_passwords(cluster):
+    secure = SecureCluster(cluster)
+    users = [f"user{index}" for index in range(200)]
+    line = format_user_line("", "write=*", "chosen-password", log2_cost=15)
+    secure.user_lines |= {user: user + line for user in users}
+    secure.write_users_file()
+    router = start_router(secure, secure.start_primary())
+    clients = []
+    for user in users:
+        clients.append(secure.connect(router.port))
+        assert clients[-1].call("AUTH", user, "chosen-password") == "OK"
+    clients[0].write("TABLE.CREATE", "t")
+    follower = secure.start_follower(promotable=True)
+    assert secure.connect(follower.port, "admin").call("PROMOTE") == "OK"
+    for client in clients:
+        client.send("ROW.PUT", "t", "key", "value")
+    assert {get_error_code(client.receive()) for client in clients} == {None}
