@@ -1,0 +1,11 @@
+# Large routed replies make the primary refuse writes (open)
+
+**Found by** an independent tester (a model) of the router.
+
+**Symptom.** Twelve routed clients each wrote 15 MiB and read 60 MiB. Writes got `UNAVAILABLE` after waiting for memory. Sent directly, the load finished in 4 s.
+
+**Probable cause.** At its memory limit, the router stops receiving the replies to reads that it has already sent. They occupy the primary's `--client-buffer-limit` until it evicts the connections.
+
+**No fix was attempted.** The router does not know the size of a reply when it sends a read.
+
+**Test.** `tests/integration/test_router_large_replies_starve_writes.py`, an expected failure.
