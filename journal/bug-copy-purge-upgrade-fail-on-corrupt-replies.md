@@ -10,6 +10,7 @@
 
 **Cost.** They report a damaged object after 10 s, or after a given timeout.
 
-**Open.** `copy` still reads `root` and `copy` of `--to` only six times. No fix was attempted: there `kCorrupt` also identifies the placeholder root, and a claim to replace.
+**The destination.** `copy` also read `root` and `copy` of `--to` only six times. A timeout does not fit there, since `kCorrupt` also identifies the placeholder root, and a claim to replace.
+Before it fails, it now compares ranged reads with `is_damage_stored`, and retries for `--retry-timeout` if they differ.
 
-**Tests.** `test_copy_purge_and_upgrade_retry_corrupt_replies`, and the expected failure `test_copy_retries_corrupt_metadata_of_the_destination`.
+**Tests.** `test_copy_purge_and_upgrade_retry_corrupt_replies`, and `test_copy_retries_corrupt_metadata_of_the_destination`.

@@ -74,7 +74,6 @@ def test_copy_purge_and_upgrade_retry_corrupt_replies(cluster, command, key):
     assert run_with_transient_corruption(cluster, key, command) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root and the claim of --to are read only 6 times")
 @pytest.mark.parametrize("key", ["root", "copy"])
 def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
     start_primary_with_checkpoint(cluster)

@@ -33,6 +33,22 @@ Task<Result<T>> read_with_etag(ObjectStore& store, std::string_view key, std::st
   return read_object<T>(store, {std::string(key)}, &etag, inspect::kMaxCorruptReadCount);
 }
 
+// Fails with kUnavailable unless the stored bytes of `key`, whose reads were corrupt, decode as none of `Types`.
+template <typename... Types>
+Task<Status> confirm_damage(ObjectStore& store, std::string_view key) {
+  const auto is_intact = [](std::string_view body) { return (decode_object<Types>(body).has_value() || ...); };
+  if (co_await is_damage_stored(store, std::string(key), is_intact)) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "object '{}' of --to is corrupted in transit", key);
+}
+
+Task<Result<CopyClaim>> read_claim(ObjectStore& store) {
+  std::string etag;
+  Result<CopyClaim> claim = co_await read_with_etag<CopyClaim>(store, kCopyClaimKey, etag);
+  if (has_error_code(claim, ErrorCode::kCorrupt))
+    FSTORE_CO_RETURN_IF_ERROR(co_await confirm_damage<CopyClaim>(store, kCopyClaimKey));
+  co_return claim;
+}
+
 struct DatabasePosition {
   uint64_t database_id;
   Position position;
@@ -113,8 +129,10 @@ Task<Status> Destination::check_root() {
   if (has_error_code(root, ErrorCode::kNotFound)) co_return Status();
   if (has_error_code(root, ErrorCode::kCorrupt)) {
     const Result<CopyClaim> placeholder = co_await read_with_etag<CopyClaim>(store_, kRootKey, etag);
-    if (has_error_code(placeholder, ErrorCode::kCorrupt))
+    if (has_error_code(placeholder, ErrorCode::kCorrupt)) {
+      FSTORE_CO_RETURN_IF_ERROR((co_await confirm_damage<Root, CopyClaim>(store_, kRootKey)));
       co_return make_refusal("holds an invalid {}", root.error().message);
+    }
     co_return placeholder.map([&](const CopyClaim&) { root_etag_ = std::move(etag); });
   }
   FSTORE_CO_RETURN_IF_ERROR(root);
@@ -173,7 +191,10 @@ Task<Status> Destination::write_claim() {
   if (previous) {
     expected_etag = etag;
   } else if (previous.error().code == ErrorCode::kCorrupt) {
-    if (!previous_root_) co_return make_refusal("holds an invalid {}", previous.error().message);
+    if (!previous_root_) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await confirm_damage<CopyClaim>(store_, kCopyClaimKey));
+      co_return make_refusal("holds an invalid {}", previous.error().message);
+    }
     const Result<StoredObject> damaged = co_await store_.get_object({std::string(kCopyClaimKey)});
     FSTORE_CO_RETURN_IF_ERROR(damaged);
     if (decode_object<CopyClaim>(*damaged->body))
@@ -222,9 +243,7 @@ Task<Status> Destination::rewrite_claim() const {
 Task<Status> Destination::check_claim() const {
   if (was_claim_undeliverable_)
     co_return co_await retry_while_unavailable(retry_timeout_, [&] { return rewrite_claim(); });
-  std::string etag;
-  const Result<CopyClaim> claim = co_await retry_while_unavailable(
-      retry_timeout_, [&] { return read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag); });
+  const Result<CopyClaim> claim = co_await retry_while_unavailable(retry_timeout_, [&] { return read_claim(store_); });
   FSTORE_CO_RETURN_IF_ERROR(claim);
   if (encode_object(*claim) == *claim_) co_return Status();
   co_return make_error(ErrorCode::kPreconditionFailed, "a later fstore copy has taken over --to");
