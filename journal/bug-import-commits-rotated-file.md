@@ -14,3 +14,6 @@ are not compared, because some FUSE file systems change them.
 kept up to half of `RLIMIT_NOFILE`; further files are checked by path, so deleting or replacing those fails the import.
 
 **Tests.** `test_a_file_that_is_rotated_before_it_is_opened_is_not_committed` and the two tests after it in `tests/faults/test_transfer_completeness.py`.
+
+**Open.** Renaming one of those further files after the read fails the import, although it is complete. Accepting an absent path would miss appends to the renamed file, so the
+refusal stays. The expected failure is `test_one_of_many_files_can_be_renamed_after_the_read`.

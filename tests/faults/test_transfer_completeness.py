@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.process import build_environment, run_program
+from harness.process import Process, build_environment, run_program
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import (
@@ -189,6 +189,26 @@ def test_the_file_count_can_exceed_the_descriptor_limit(cluster, tmp_path):
         path.write_text(f"key,value\n{path.stem},1\n")
     command = ["prlimit", "--nofile=256", *map(str, format_command(cluster, "import", *paths, table="t"))]
     subprocess.run(command, env=build_environment(), check=True, timeout=TIMEOUT_S)
+    assert len(read_tables(client)[b"t"]) == len(paths)
+
+
+@pytest.mark.parametrize(
+    "file_index",
+    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is checked by path"))],
+)
+def test_one_of_many_files_can_be_renamed_after_the_read(cluster, tmp_path, file_index):
+    client = cluster.start_primary().connect()
+    paths = [tmp_path / f"{index}.csv" for index in range(200)]
+    for path in paths:
+        path.write_text(f"key,value\n{path.stem},1\n")
+    gate = start_request_gate(cluster)
+    gate.hold_from("PUT", "/packs/")
+    command = format_command(cluster, "import", *paths, table="t", store=format_store_url(gate.port))
+    importer = cluster.own_process(Process(["prlimit", "--nofile=256", *command], tmp_path / "import.log"))
+    gate.wait_until_holding()
+    paths[file_index].rename(tmp_path / "renamed")
+    gate.release_requests()
+    assert importer.wait_for_exit() == 0, importer.read_log()
     assert len(read_tables(client)[b"t"]) == len(paths)
 
 
