@@ -10,3 +10,5 @@
 A failed synchronization thus also repeats the writes.
 
 **Test.** `ErasureTest.ErasureAfterAFailedOneOverwritesOnlyTheBlocksThatAreStillFree`.
+
+With the fix reverted, it fails because the later erasure does.

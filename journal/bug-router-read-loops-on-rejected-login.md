@@ -10,3 +10,5 @@ each round trip, until that node adopted the checkpoint or `WAIT` ended. Each re
 **Fix.** It replaces the node first, and then checks the checkpoint, so the read waits.
 
 **Test.** `ReadWaitsIfOnlyANodeThatRejectsTheLoginHasTheCheckpoint`.
+
+With the fix reverted, `ReadWaitsIfOnlyANodeThatRejectsTheLoginHasTheCheckpoint` fails with 51 attempts.

@@ -20,3 +20,5 @@ so a transfer that is making progress is not cut short.
 **Test.** The router audit, `WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds`, `TimeBeforeARefusalCountsTowardTheWaitForAPrimary`,
 `WriteBehindAReadDoesNotWaitAgainAfterTheRoutersTimeout`.
 `test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary` and `LargeWriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds` cover large writes.
+
+With the fix for large writes reverted, its unit test fails for lack of a reply.
