@@ -59,7 +59,7 @@ void LogWriter::request_cut() {
 }
 
 std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
-  const auto oldest = std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
+  const auto oldest = std::ranges::find(in_flight_, false, &InFlightSegment::is_confirmed);
   if (oldest == in_flight_.end()) return std::nullopt;
   return PendingLogWrite{oldest->send_time, oldest->bytes->size()};
 }

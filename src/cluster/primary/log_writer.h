@@ -56,6 +56,7 @@ class LogWriter {
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
   [[nodiscard]] bool has_segments_in_flight() const { return !in_flight_.empty(); }
+  // The oldest segment whose PUT or whose confirmation of the term is incomplete.
   [[nodiscard]] std::optional<PendingLogWrite> get_oldest_write() const;
 
  private:
