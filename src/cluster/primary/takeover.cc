@@ -72,6 +72,17 @@ Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root c
   co_return std::nullopt;
 }
 
+// Calls `on_stall` unless it is cancelled first. The timeout doubles with each earlier term that has no checkpoint, so
+// that candidates do not depose each other without end on a store that is slow for all of them.
+Task<> detect_stalled_step(Root claim, std::function<void()> on_stall) {
+  constexpr Duration kStepTimeout = 10s;
+  constexpr Term kMaxDoublingCount = 10;
+  const Term checkpoint_term = claim.checkpoint_terms.empty() ? 1 : claim.checkpoint_terms.back();
+  const Term failed_term_count = claim.term - std::min(claim.term, checkpoint_term + 1);
+  co_await sleep_for(kStepTimeout * (1 << std::min(failed_term_count, kMaxDoublingCount)));
+  on_stall();
+}
+
 }  // namespace
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
@@ -110,6 +121,8 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   if (!is_duplicate) verification = tasks.spawn(verify_claim(replica, claimed->root, mark_seal_pending));
   std::optional<LaterCheckpoint> later;
   while (true) {
+    TaskGroup stall_detection;
+    stall_detection.spawn(detect_stalled_step(claimed->root, mark_seal_pending));
     // It passes the seals written so far and then reads the root.
     const LogEnd end = co_await tailer.catch_up(mark_seal_pending, reported_end);
     if (end.root_term != term) {

@@ -23,7 +23,7 @@ struct Leadership {
 // 4. Before 2, restore_outdated_root() shows that the claim does not continue a root that was rolled back.
 //
 // Store errors are retried. Fails with kPreconditionFailed if another node updates the root first or takes over.
-// `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed
+// `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed or stalled
 // read of the log, so that other nodes replace a candidate that cannot proceed. Each seal follows a listing of
 // the log, unless `reported_end` still held at the claim and the log has been applied up to it.
 // `should_abandon_claim` is passed to RootTracker::replace_root().
