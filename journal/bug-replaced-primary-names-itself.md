@@ -21,7 +21,11 @@ Sentinel does not find a single node from the fifth second of an outage. `TOPOLO
 never counted as a follower, and its takeover went unnoticed. Now every subscriber that reads a later term sends `SuccessorReport` before it leaves, and the primary forwards that. A node that is 5 s
 stale and has a report newer than its last proof names no primary. A false report, from a copy of the prefix, ends with the next proof.
 
-**Open.** If no node with the store is subscribed to it, no message distinguishes the partition from an outage. Naming no primary in every outage would cut Sentinel clients off from cached reads.
+**A partition at the takeover.** The report was sent once, on an open stream, so a former primary that was unreachable then never got it. The successor now repeats it every 2 to 3 s
+while it is the primary, until a node at that address accepts a connection and does not answer as a primary. Repeating it in `LogSubscriber` failed, because the successor destroys that object.
+`test_follower_without_the_store_does_not_name_a_primary_that_was_replaced_during_a_partition` shows it.
+
+**Open.** If no node with the store is subscribed to it at the takeover, and its direct successor's report does not reach it, no message distinguishes the partition from an outage. Naming no primary in every outage would cut Sentinel clients off from cached reads.
 
 **Tests.** `test_library_leaves_a_replaced_primary_that_has_lost_the_store` in `tests/clients/test_libraries.py`, and
 `test_primary_with_all_its_followers_names_itself_during_a_store_outage` and `test_replaced_primary_that_never_had_a_follower_does_not_report_master` in `tests/clients/test_sentinel.py`.

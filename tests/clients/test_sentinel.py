@@ -225,7 +225,6 @@ def test_replaced_primary_that_never_had_a_follower_does_not_report_master(clust
     assert b"role:slave" in client.call("INFO", "replication")
 
 
-@pytest.mark.xfail(reason="the successor is reported only once, on an open stream", strict=False)
 def test_follower_without_the_store_does_not_name_a_primary_that_was_replaced_during_a_partition(cluster):
     replaced = cluster.start_primary(use_proxies=True)
     follower = cluster.start_follower(use_proxies=True)

@@ -327,6 +327,11 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   follower_.reset();
   const Term term = leadership.root.root.term;
   primary_verifier_.begin_own_term(term);
+  TaskGroup successor_report;
+  if (!leadership.predecessor_address.empty() && leadership.predecessor_address != options_.advertise_address) {
+    successor_report.spawn(repeat_successor_report(environment_.transport, leadership.predecessor_address,
+                                                   leadership.root.root.database_id, term));
+  }
   is_primary_ = true;
   engine_.certify_freshness(leadership.log_end.get_freshness());
   errors_.mark_started();
