@@ -57,3 +57,7 @@ With an import every 1.4 s, an independent tester (a model) saw 6 to 9 kept chec
 
 A backup keeps one [empty hot set](bug-minio-recreates-deleted-objects.md) per key namespace and follower that ran on it.
 Saving a hot set [takes a GET of the root](bug-copy-misses-concurrent-hot-set.md), and `fstore copy` one more listing. A copy fails if the store becomes full after its root and refuses to empty a hot set.
+
+A primary [connects to its predecessor's address](bug-replaced-primary-names-itself.md) every 2 to 3 s, until a node there no longer answers as a primary.
+
+A candidate can be [replaced](bug-successor-with-stalled-listings.md) if one step of its takeover lasts over 13 s, even if it would have completed.
