@@ -18,3 +18,6 @@ whose unreached bytes are only the known roots of dropped subtrees needs no dire
 are needed again once that page is restored. So no purge can succeed without destroying rows that nobody has deleted.
 
 **Tests.** The last two of `tests/faults/test_damaged_packs.py`, and `DamagedPackTest.Recount*`.
+
+With the fix reverted, `RecountKeepsThePagesBelowAnUndeliverablePageOfARemainingTable` fails. `RecountReleasesNothingIfTwoDamagedTablesShareAPack` passes, since the old code released nothing either.
+It fails if the check of `has_dropped_table` is disabled.
