@@ -8,6 +8,9 @@
 
 **Fix.** The check uses the newest later manifest that is intact.
 
+**Review.** An independent tester (a model) showed that with a history, the lost manifest can be the only one that releases a pack. After such a loss the check now probes
+all packs of the root. `test_outdated_root_with_history_and_lost_manifest.py` fails without that.
+
 **Open** if no intact manifest covers the collected log. Below format 4, nothing in the store then shows the later writes. In format 4 a backup of the root does, but an S3 tool that copies a running
 database leaves the same objects: an older root, and a later backup without its manifest. A refusal would keep such a duplicate from starting after it is copied back, so it was not implemented.
 

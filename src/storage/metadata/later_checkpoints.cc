@@ -74,8 +74,9 @@ Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogS
 }
 
 // Returns the key of a missing object that `root` needs, and that the publication of `manifest` would have released.
+// Unless `is_newest`, a later manifest that is lost may have released further packs.
 Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& store, const Root& root,
-                                                               const Manifest& manifest) {
+                                                               const Manifest& manifest, bool is_newest) {
   std::vector<std::string> keys;
   // A checkpoint includes only committed segments, which stay until it is published.
   const Result<std::optional<LogSlot>> slot =
@@ -83,7 +84,7 @@ Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& stor
   FSTORE_CO_RETURN_IF_ERROR(slot);
   if (*slot) keys.push_back(get_log_key(**slot));
   // The history can keep the log for longer than the packs.
-  if (manifest.checkpoint.id == root.checkpoint.id + 1) {
+  if (is_newest && manifest.checkpoint.id == root.checkpoint.id + 1) {
     for (const PackUsage& usage : manifest.packs) {
       if (usage.live_bytes == 0) keys.push_back(get_pack_key(usage.pack));
     }
@@ -169,12 +170,14 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
   const std::optional<Manifest>& manifest = *intact_manifest;
   if (!manifest) co_return later;
   const std::string key = get_manifest_key(later_names.back());
+  const bool is_newest = key == get_manifest_key(later->name);
   // After the first claim of a duplicate, the position tells such a manifest.
   if (const LogPoint& point = manifest->checkpoint.point;
       point != root.checkpoint.point && point.position < root.skip_position_gap(point.position)) {
     co_return std::nullopt;
   }
-  const Result<std::optional<std::string>> missing_key = co_await find_collected_object(store, root, *manifest);
+  const Result<std::optional<std::string>> missing_key =
+      co_await find_collected_object(store, root, *manifest, is_newest);
   FSTORE_CO_RETURN_IF_ERROR(missing_key);
   if (!*missing_key) co_return later;
   const Result<bool> has_changed = co_await has_checkpoint_changed(store, stored_checkpoint);
@@ -186,7 +189,7 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
                           root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
                           **missing_key)};
   const std::optional<LogSlot> slot = parse_log_key(**missing_key);
-  if (!is_next || key != get_manifest_key(later->name) || (slot && slot->sequence >= applied_end_sequence))
+  if (!is_next || !is_newest || (slot && slot->sequence >= applied_end_sequence))
     co_return tl::unexpected(std::move(error));
   later->missing_object_error = std::move(error);
   co_return later;
