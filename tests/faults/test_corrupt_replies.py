@@ -82,11 +82,12 @@ def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
     assert run_with_transient_corruption(cluster, f"{PREFIX}2/{key}", "copy") == 0
 
 
-def test_verification_names_no_object_that_is_corrupted_in_transit(cluster):
+@pytest.mark.parametrize("key", ["checkpoints/", "root"])
+def test_verification_names_no_object_that_is_corrupted_in_transit(cluster, key):
     start_primary_with_checkpoint(cluster)
-    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": "checkpoints/"})
+    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": key})
     result = run_command(cluster, "inspect", "--verify")
     assert result.returncode == 1, result
-    assert "corrupted in transit" in result.stderr
+    assert f"object '{key}" in result.stderr
     cluster.page_store.set_faults()
     run_successfully(cluster, "inspect", "--verify")

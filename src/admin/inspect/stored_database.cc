@@ -148,7 +148,14 @@ Task<Result<std::optional<StoredDatabase>>> read_database(ObjectStore& store, Me
   }
   if (root)
     co_return make_error(ErrorCode::kUnavailable, "objects are collected before they can be read; raise --retention");
-  FSTORE_CO_RETURN_IF_ERROR(findings.record_check(std::string(kRootKey), tl::unexpected(root.error())));
+  Status status = tl::unexpected(root.error());
+  if (has_error_code(status, ErrorCode::kCorrupt)) {
+    const auto check = [](const SharedBytes& bytes) { return decode_object<Root>(*bytes).map([](const Root&) {}); };
+    if (!has_error_code(co_await check_object(store, {std::string(kRootKey)}, check), ErrorCode::kCorrupt)) {
+      status.error().code = ErrorCode::kUnavailable;  // The damage is in transit.
+    }
+  }
+  FSTORE_CO_RETURN_IF_ERROR(findings.record_check(std::string(kRootKey), status));
   co_return std::nullopt;
 }
 
