@@ -87,6 +87,16 @@ Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
   co_return true;
 }
 
+// The primary forgets a commit after one lease duration, but the tables keep the ids that the import gave them.
+Task<Result<bool>> has_imported_tables(ObjectStore& store, LeaseId id) {
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  const Result<Catalog> catalog = co_await read_catalog(store, *root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  const auto table = catalog->tables.lower_bound(get_first_import_table(id));
+  co_return table != catalog->tables.end() && table->first < get_first_import_table(id) + kImportTableCount;
+}
+
 }  // namespace
 
 Status stage_import(DatabaseClient& database, const FinishedImport& import) {
@@ -127,7 +137,13 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
       if (!is_discarded) spdlog::warn("discarding import {} without the primary: {}", id, is_discarded.error().message);
     }
     FSTORE_RETURN_IF_ERROR(status);
-    if (status->state == LeaseState::kCommitted) committed_ids.push_back(id);
+    Result<bool> is_committed = status->state == LeaseState::kCommitted;
+    if (status->state == LeaseState::kClosed) {
+      is_committed =
+          database.retry_request([&] { return database.run_task(has_imported_tables(database.get_store(), id)); });
+    }
+    FSTORE_RETURN_IF_ERROR(is_committed);
+    if (*is_committed) committed_ids.push_back(id);
   }
   if (committed_ids.empty()) return {};
   return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}",

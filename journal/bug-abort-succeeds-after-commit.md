@@ -1,0 +1,12 @@
+# The abort of a committed import reported success
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** Once its `--lease` had passed, `fstore import --abort` of a committed import exited with 0, and the tables stayed.
+
+**Cause.** The primary forgets a commit after one lease duration, and then reports the same state as for an aborted import.
+
+**Fix.** For that state, the command looks for tables with the import's ids in the newest checkpoint. It still succeeds if all of them have been dropped, or if
+no checkpoint was published for a whole lease.
+
+**Test.** `tests/integration/test_import_abort.py`, ported from the tester's script, fails without the fix.

@@ -1,0 +1,23 @@
+"""`fstore import --abort` does not report success for an import whose tables are visible."""
+
+from harness.transfer import generate_tables, read_tables, run_command, run_successfully, write_shuffled_file
+from harness.waiting import wait_until
+
+
+def test_abort_fails_after_the_primary_has_forgotten_the_commit(cluster, tmp_path):
+    primary = cluster.start_primary()
+    client = primary.connect()
+    tables = generate_tables("a:", [10])
+    path = write_shuffled_file(tmp_path / "rows.jsonl", tables)
+    aborted_id = run_successfully(cluster, "import", path, stage=True).strip()
+    run_successfully(cluster, "import", abort=aborted_id)
+    import_id = run_successfully(cluster, "import", path, stage=True, lease="6s").strip()
+    run_successfully(cluster, "import", commit=import_id)
+    wait_until(lambda: run_command(cluster, "import", commit=import_id).returncode == 1, "the commit is forgotten")
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other"))
+
+    result = run_command(cluster, "import", abort=import_id)
+    assert result.returncode == 1
+    assert f"import {import_id} is already committed" in result.stderr
+    run_successfully(cluster, "import", abort=aborted_id)
+    assert read_tables(client, "a:") == tables
