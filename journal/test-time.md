@@ -8,6 +8,7 @@ tests on real processes mostly wait.
 | The sanitizer builds and the linters run beside the tests, under `SCHED_IDLE` | They yield to any test process at once. On a machine that other work saturates they starve: the linters took a minute to reach their first check at a load average of 46. |
 | PHP, Go, Node.js and HAProxy are installed during the release build | Only the tests on real processes need them. The 22 tests of stock clients share the workers of the `release` stage, and alone take under 30 s on two cores with four workers. |
 | pytest assigns one test at a time (`--dist loadgroup`) | By default a worker gets a range of consecutive tests, and long tests are neighbors. The 1,654 tests of the `release` stage took 614 s on an idle machine, and with this change 541 s at a load average of about 70. |
+| Five pytest workers for every eight cores, instead of four | The tests of the `release` stage take 7,800 s in total, most of it waiting. |
 | Test stages stay sequential | Running them together would add load to the fault scenarios, whose timeouts are real. |
 | clang-tidy results are cached by the hash of the rewritten includes, the flags and the configuration | Plain preprocessor output was rejected as a key, because it drops `NOLINT` comments and macro definitions. |
 | clang-tidy 22 replaces 19 | A profile of 19 was flat: no check took over 6%, because all of them match against the system headers. Three files: 23.6 to 9.8, 29.6 to 9.3 and 28.4 to 9.1 CPU seconds. All 305 files now take 2,060 CPU seconds on a saturated machine. New style checks that conflict with the code are off. |

@@ -12,7 +12,7 @@ done
 
 job_count=$(get_job_count)
 # A fault scenario runs several servers and a load generator.
-pytest_worker_count=$((job_count < 4 ? 2 : job_count / 2))
+pytest_worker_count=$((job_count < 4 ? 2 : job_count * 5 / 8))
 failed_steps=()
 declare -A background_pids=()
 
