@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost
 
-Commit 08db15d against 99848ad (0.3.0), in three alternating runs each on an otherwise idle machine with 32 AMD EPYC vCPUs. Two followers
+Commit 90f6029 against 99848ad (0.3.0), in three alternating runs each on an otherwise idle machine with 32 AMD EPYC vCPUs. Two followers
 had all data in memory, on latency profile `s3`, without a history. No request failed, and no checked answer was wrong.
 
 ```sh
@@ -9,15 +9,16 @@ bench/run_cached.sh --data-size 512MiB --duration 30s
 bench/run_cached.sh --data-size 512MiB --duration 10s --pipeline 16 --write-rate 0 --schema-change-rate 0 --check-stride 16
 ```
 
-| Measure | 0.3.0 | 08db15d | Ratio of medians |
+| Measure | 0.3.0 | 90f6029 | Ratio of medians |
 | --- | --- | --- | --- |
-| Read p99 at 80,000 reads/s, ms | 0.146, 0.136, 0.110 | 0.174, 0.122, 0.158 | 1.16 |
-| Pipelined gets, millions/s | 2.00, 2.29, 2.21 | 2.04, 2.25, 2.05 | 0.93 |
-| Write median at 10,000 writes/s, ms | 68.7, 69.2, 67.1 | 110.1, 107.5, 108.0 | **1.57** |
-| Write p99, ms | 158, 188, 152 | 210, 201, 192 | **1.27** |
-| p99 of the sessions that change nodes and use `LATEST`, ms | 85, 98, 87 | 110, 120, 120 | **1.38** |
+| Read p99 at 80,000 reads/s, ms | 0.131, 0.134, 0.132 | 0.144, 0.159, 0.165 | **1.20** |
+| Pipelined gets, millions/s | 2.06, 2.02, 2.18 | 2.09, 2.12, 1.82 | 1.02 |
+| Write median at 10,000 writes/s, ms | 65.8, 66.3, 65.8 | 108.5, 108.0, 105.4 | **1.64** |
+| Write p99, ms | 148, 148, 142 | 202, 194, 182 | **1.31** |
+| p99 of the sessions that change nodes and use `LATEST`, ms | 82, 79, 77 | 126, 103, 122 | **1.54** |
+| The primary's store requests per second | 120, 121, 119 | 290, 285, 290 | **2.42** |
 
-The ranges of the first two rows overlap. Writes now wait for the GETs that confirm the term, and first reads probably wait for those
+Only the ranges of the pipelined gets overlap. Writes now wait for the GETs that confirm the term, and first reads probably wait for those
 commits. The fixes were measured only together. Reads through the router were not measured.
 
 Two later fixes were measured alone: [the thread that submits disk reads](bug-shared-hung-device.md) raises the p99 from SSD from 0.59 to 0.82 ms and lowers the throughput by 8%, and
@@ -61,3 +62,5 @@ Saving a hot set [takes a GET of the root](bug-copy-misses-concurrent-hot-set.md
 A primary [connects to its predecessor's address](bug-replaced-primary-names-itself.md) every 2 to 3 s, until a node there no longer answers as a primary.
 
 A candidate can be [replaced](bug-successor-with-stalled-listings.md) if one step of its takeover lasts over 13 s, even if it would have completed.
+
+After a corrupt reply for the root or the claim of `--to`, `fstore copy` sends up to four more GETs.

@@ -56,3 +56,8 @@ reading the whole change.
 | Inspect retries † | Corrupt replies for 1.5 s | Reports damage (status 3); the manual promises only six reads |
 | Histogram † | 15,024 pipelined reads before QUIT | Held |
 | Mock ranges † | Ranges at and past the end | Held |
+
+## Repeated runs of tests that had failed sometimes
+
+On commit 2d9c0d26, at load averages of about 25 to 100 on 32 cores, each of these passed 100 runs of 100 with the release build: `test_upgrade_under_faults_keeps_the_guarantees`,
+`test_minio_deleted_objects.py`, `FileDeviceTest` and `LostManifestAdoptionTest`.
