@@ -10,7 +10,11 @@ The router took that for a lost connection.
 **Fix.** Replies are ordered, so a node executes no write from its first `NOAUTH` on. The router repeats these writes if its client has logged in since, and otherwise answers `NOAUTH`.
 A write stays indeterminate if that reply is lost, or if the login ends after `MULTI`.
 
-**Open.** In a snapshot, a revoked user gets `EXPIRED` instead of `NOAUTH` if the pooled connection is older than the client's login. Only a further login could
+**Regression.** An independent tester (a model) of the fix showed that later writes could commit after that `NOAUTH`. It followed `QUEUED` replies, so the session
+stayed logged in. Every command of the transaction now gets `NOAUTH`, and the test checks the logout.
+
+**Open.** Pipelined large writes still got `INDETERMINATE` in 3 of that tester's 4 runs, probably because a failed send discards the unread `NOAUTH`.
+In a snapshot, a revoked user gets `EXPIRED` instead of `NOAUTH` if the pooled connection is older than the client's login. Only a further login could
 tell the router which applies. The read is refused either way, and no fix was attempted.
 
-**Test.** The first two tests of `tests/integration/test_router_password_change.py` fail without the fix, and the tester's cases pass with it. The third is an expected failure.
+**Test.** The first two tests of `tests/integration/test_router_password_change.py` fail without the fix, and the tester's cases pass with it. The next two are expected failures.

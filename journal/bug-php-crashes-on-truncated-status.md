@@ -8,6 +8,8 @@
 
 **Fix.** The option is not set. Every sequence begins with `CLIENT ID`, whose integer cannot be mistaken for the reply to `AUTH`. The mocks of `test_php.py` answer that command.
 
+**Regression.** An independent tester (a model) showed that a late integer passed for that reply. An integer for any later command is now an error too (`test_php_late_integer.py`).
+
 **Cost.** One more round trip for each transaction.
 
 **Test.** Two cases of `tests/clients/test_php_disconnection.py` fail without the fix. Its third case tried the lead that `close()` replaces

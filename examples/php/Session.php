@@ -20,7 +20,7 @@ final class Session
     private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
     /**
      * Precedes the commands that must not reconnect, and so replaces a connection that was closed while idle.
-     * Its reply is an integer, unlike a late reply to AUTH.
+     * Only its reply is an integer, which reveals a late reply to an earlier command.
      */
     private const CONNECTION_CHECK = ['CLIENT', 'ID'];
 
@@ -93,7 +93,7 @@ final class Session
             foreach ([self::CONNECTION_CHECK, ...$commands] as $index => $command) {
                 $reply = $this->executeCommand($command);
                 // phpredis keeps a socket on which AUTH has timed out, even after close().
-                if ($index === 0 && !is_int($reply)) {
+                if (is_int($reply) !== ($index === 0)) {
                     throw new RedisException('the connection had a late reply to an earlier command');
                 }
                 // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a

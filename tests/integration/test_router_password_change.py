@@ -50,6 +50,22 @@ def test_large_transaction_with_a_replaced_password_gets_noauth(servers):
     client = connect_client()
     set_password("another-password")
     assert get_error_code(client.call_pipelined(LARGE_TRANSACTION)[-1]) == "NOAUTH"
+    client.expect_error("NOAUTH", "PING")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a failed send can discard the node's NOAUTH")
+def test_pipelined_large_writes_of_a_new_login_commit(cluster):
+    secure = SecureCluster(cluster)
+    primary = secure.start_primary()
+    router = start_router(secure, primary)
+    secure.connect(router.port, "shop1").write("TABLE.CREATE", "shop1:t")
+    for reload_count in range(1, 21):
+        secure.user_lines["shop1"] = format_user_line("shop1", DEFAULT_USERS["shop1"])
+        secure.write_users_file()
+        wait_for_log(primary, "reloaded the users", reload_count)
+        with secure.connect(router.port, "shop1") as client:
+            replies = client.call_pipelined([["ROW.PUT", "shop1:t", key, bytes(20_000)] for key in range(5)])
+        assert [get_error_code(reply) for reply in replies] == [None] * 5
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the router cannot tell a revoked login from an older pooled one")

@@ -16,6 +16,10 @@ constexpr Duration kGetTimeout = 10s;
 constexpr Duration kLongReadTimeout = 10min;
 constexpr Duration kExpiryCheckInterval = 1s;
 
+Duration get_staleness_bound(const ReadOptions& options) {
+  return options.is_latest || options.has_barrier ? Duration() : options.max_staleness.value_or(Duration::max());
+}
+
 }  // namespace
 
 void SnapshotForwarder::begin_snapshot(Upstream* upstream) {
@@ -39,7 +43,8 @@ Task<> SnapshotForwarder::close_upstream_after(Duration timeout) {
 
 bool SnapshotForwarder::has_divided_wait(const ReadRequest& read) const {
   const ReadOptions& options = read.options;
-  const bool follows_refusal = !has_met_bound_ && session_.waits.has_refusal_since(read.arrival_time);
+  const bool follows_refusal =
+      get_staleness_bound(options) < met_bound_ && session_.waits.has_refusal_since(read.arrival_time);
   return (options.wait_timeout > kDefaultWaitTimeout || follows_refusal) &&
          (options.max_staleness || options.is_latest || options.has_barrier);
 }
@@ -73,7 +78,8 @@ void SnapshotForwarder::send_read(RoutedRequest& request) {
 }
 
 void SnapshotForwarder::end_snapshot() {
-  is_in_snapshot_ = has_timed_out_ = has_met_bound_ = false;
+  is_in_snapshot_ = has_timed_out_ = false;
+  met_bound_ = Duration::max();
   expiry_task_.reset();
   if (upstream_ == nullptr) return;
   client::append_command(upstream_->add_attempt({}), {"SNAPSHOT.END"});
@@ -101,7 +107,9 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   // The client has logged in again, but the snapshot's connection has not.
   if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
   request.summary = summarize_reply(reply);
-  if (!request.is_verbatim || is_error(reply, "STALE")) has_met_bound_ = request.summary.position.has_value();
+  if (!request.is_verbatim || is_error(reply, "STALE")) {
+    met_bound_ = request.summary.position ? get_staleness_bound(request.options) : Duration::max();
+  }
   record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);
 }

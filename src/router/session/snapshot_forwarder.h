@@ -15,7 +15,7 @@ class SnapshotForwarder final : private Upstream::Owner {
 
   // True for a read whose long WAIT is divided among several attempts, so that it can still be shortened. No later read
   // starts before it is answered.
-  // Also true for a read that has spent a part of its WAIT behind a refused read, until such a read succeeds.
+  // Also true for a read that has spent a part of its WAIT behind a refused read, until one as strict succeeds.
   [[nodiscard]] bool has_divided_wait(const ReadRequest& read) const;
 
   // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
@@ -41,7 +41,8 @@ class SnapshotForwarder final : private Upstream::Owner {
   Upstream* upstream_ = nullptr;
   bool is_in_snapshot_ = false;
   bool has_timed_out_ = false;
-  bool has_met_bound_ = false;  // The last read with a divided WAIT has succeeded, and no later read has got STALE.
+  // Of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
+  Duration met_bound_ = Duration::max();
   std::unique_ptr<TaskGroup> expiry_task_;
 };
 

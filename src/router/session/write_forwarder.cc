@@ -209,8 +209,10 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
 }
 
 void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) {
+  // As on a node, each command gets NOAUTH. The first line of the reply ends the session's login.
+  const std::string_view queued_reply = error == kNoAuthReply ? kNoAuthReply : "+QUEUED\r\n";
   std::string reply;
-  for (size_t count = request.acknowledged_count + 1; count < request.reply_count; ++count) reply += "+QUEUED\r\n";
+  for (size_t count = request.acknowledged_count + 1; count < request.reply_count; ++count) reply += queued_reply;
   session_.pipeline.hold_reply(request, reply.append(error));
 }
 
