@@ -169,7 +169,7 @@ DISPATCHER = "router/session/command_dispatcher.cc"
 SESSION = "router/session/client_session.cc"
 TRUST = "router/nodes/trust_registry.cc"
 POOL = "router/nodes/upstream_pool.cc"
-TRANSMITTED_CONDITION = "stays_open || request.end_offset <= upstream.get_transmitted_offset()"
+TRANSMITTED_CONDITION = "stays_open || (!is_logged_out && request.end_offset <= upstream.get_transmitted_offset())"
 # Each must fail a test of router_test.
 ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-after": [
