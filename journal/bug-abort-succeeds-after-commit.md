@@ -9,4 +9,7 @@
 **Fix.** For that state, the command looks for tables with the import's ids in the newest checkpoint. It still succeeds if all of them have been dropped, or if
 no checkpoint was published for a whole lease.
 
+**Review.** An independent tester (a model) showed that a lost manifest then ended the command before it had aborted its other ids. The search now follows all aborts.
+An id that no import had can match tables of `TABLE.CREATE`, so the error says "committed or unknown".
+
 **Test.** `tests/integration/test_import_abort.py`, ported from the tester's script, fails without the fix.

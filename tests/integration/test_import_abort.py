@@ -21,3 +21,16 @@ def test_abort_fails_after_the_primary_has_forgotten_the_commit(cluster, tmp_pat
     assert f"import {import_id} is already committed" in result.stderr
     run_successfully(cluster, "import", abort=aborted_id)
     assert read_tables(client, "a:") == tables
+    assert "already committed or unknown" in run_command(cluster, "import", abort=int(import_id) + 1).stderr
+
+
+def test_lost_manifest_does_not_prevent_the_abort_of_later_ids(cluster, tmp_path):
+    primary = cluster.start_primary()
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [10]))
+    closed_id, open_id = (run_successfully(cluster, "import", path, stage=True).strip() for _ in range(2))
+    run_successfully(cluster, "import", abort=closed_id)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "other"))
+    keys = cluster.store.list_objects("checkpoints/")
+    cluster.store.delete_object(max(key for key in keys if key.endswith(".manifest")))
+    run_command(cluster, "import", "--abort", closed_id, open_id)
+    assert run_command(cluster, "import", commit=open_id).returncode == 1

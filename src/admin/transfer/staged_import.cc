@@ -128,6 +128,7 @@ Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<
 
 Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
   std::vector<LeaseId> committed_ids;
+  std::vector<LeaseId> closed_ids;
   for (const LeaseId id : ids) {
     const Result<LeaseStatus> status = end_lease(database, LeaseKind::kImport, id);
     if (has_error_code(status, ErrorCode::kStoreFull) || has_error_code(status, ErrorCode::kUnavailable)) {
@@ -137,17 +138,21 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
       if (!is_discarded) spdlog::warn("discarding import {} without the primary: {}", id, is_discarded.error().message);
     }
     FSTORE_RETURN_IF_ERROR(status);
-    Result<bool> is_committed = status->state == LeaseState::kCommitted;
-    if (status->state == LeaseState::kClosed) {
-      is_committed =
-          database.retry_request([&] { return database.run_task(has_imported_tables(database.get_store(), id)); });
-    }
-    FSTORE_RETURN_IF_ERROR(is_committed);
-    if (*is_committed) committed_ids.push_back(id);
+    if (status->state == LeaseState::kCommitted) committed_ids.push_back(id);
+    if (status->state == LeaseState::kClosed) closed_ids.push_back(id);
+  }
+  const size_t confirmed_count = committed_ids.size();
+  for (const LeaseId id : closed_ids) {
+    // Also true for an id that no import had, if TABLE.CREATE has used its table ids.
+    const Result<bool> has_tables =
+        database.retry_request([&] { return database.run_task(has_imported_tables(database.get_store(), id)); });
+    FSTORE_RETURN_IF_ERROR(has_tables);
+    if (*has_tables) committed_ids.push_back(id);
   }
   if (committed_ids.empty()) return {};
-  return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}",
+  return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}{}",
                     fmt::join(committed_ids, " and import "), committed_ids.size() == 1 ? "is" : "are",
+                    committed_ids.size() > confirmed_count ? " or unknown" : "",
                     committed_ids.size() < ids.size() ? "; the others are aborted" : "");
 }
 
