@@ -2,20 +2,23 @@
 
 import time
 
+import pytest
+
 from harness.client import get_error_code
 from harness.router import start_router
 
 SNAPSHOT_COUNT = 30
 
 
-def test_snapshots_with_a_successful_read_share_one_wait(cluster):
+@pytest.mark.parametrize("options", [["MAXSTALE", 60_000], ["LATEST"]])
+def test_snapshots_with_a_successful_read_share_one_wait(cluster, options):
     cluster.start_primary().connect().write("TABLE.CREATE", "stock")
     cluster.start_follower()
     client = start_router(cluster).connect()
     client.read_latest("ROW.GET", "stock", "item")
     commands = [
         ["SNAPSHOT.BEGIN", "WAIT", 30_000],
-        ["ROW.GET", "stock", "item", "MAXSTALE", 60_000],
+        ["ROW.GET", "stock", "item", *options],
         ["ROW.GET", "stock", "item", "MAXSTALE", 0, "WAIT", 1000],
         ["SNAPSHOT.END"],
     ]

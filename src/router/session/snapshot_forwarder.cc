@@ -16,9 +16,8 @@ constexpr Duration kGetTimeout = 10s;
 constexpr Duration kLongReadTimeout = 10min;
 constexpr Duration kExpiryCheckInterval = 1s;
 
-Duration get_staleness_bound(const ReadOptions& options) {
-  return options.is_latest || options.has_barrier ? Duration() : options.max_staleness.value_or(Duration::max());
-}
+// A read that has succeeded with LATEST or BARRIER has met no particular MAXSTALE, so those rank as the weakest bound.
+Duration get_staleness_bound(const ReadOptions& options) { return options.max_staleness.value_or(Duration::max()); }
 
 }  // namespace
 
@@ -43,8 +42,8 @@ Task<> SnapshotForwarder::close_upstream_after(Duration timeout) {
 
 bool SnapshotForwarder::has_divided_wait(const ReadRequest& read) const {
   const ReadOptions& options = read.options;
-  const bool follows_refusal =
-      get_staleness_bound(options) < met_bound_ && session_.waits.has_refusal_since(read.arrival_time);
+  const bool follows_refusal = (!met_bound_ || get_staleness_bound(options) < *met_bound_) &&
+                               session_.waits.has_refusal_since(read.arrival_time);
   return (options.wait_timeout > kDefaultWaitTimeout || follows_refusal) &&
          (options.max_staleness || options.is_latest || options.has_barrier);
 }
@@ -79,7 +78,7 @@ void SnapshotForwarder::send_read(RoutedRequest& request) {
 
 void SnapshotForwarder::end_snapshot() {
   is_in_snapshot_ = has_timed_out_ = false;
-  met_bound_ = Duration::max();
+  met_bound_.reset();
   expiry_task_.reset();
   if (upstream_ == nullptr) return;
   client::append_command(upstream_->add_attempt({}), {"SNAPSHOT.END"});
@@ -108,7 +107,7 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
   request.summary = summarize_reply(reply);
   if (!request.is_verbatim || is_error(reply, "STALE")) {
-    met_bound_ = request.summary.position ? get_staleness_bound(request.options) : Duration::max();
+    met_bound_ = request.summary.position ? std::optional(get_staleness_bound(request.options)) : std::nullopt;
   }
   record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);

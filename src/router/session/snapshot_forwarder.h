@@ -42,7 +42,7 @@ class SnapshotForwarder final : private Upstream::Owner {
   bool is_in_snapshot_ = false;
   bool has_timed_out_ = false;
   // Of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
-  Duration met_bound_ = Duration::max();
+  std::optional<Duration> met_bound_;
   std::unique_ptr<TaskGroup> expiry_task_;
 };
 
