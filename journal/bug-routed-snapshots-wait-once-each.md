@@ -14,6 +14,6 @@ whole `WAIT` if the node is likely to get its proof of freshness.
 **Regression.** An independent tester (a model) of the router showed that the first fix sent all of them so: 2,000 cold reads took 30 s instead of 1.5 s.
 `SnapshotReadsBehindARefusalArePipelinedAfterTheFirstSuccess` fails without the correction, and the tester's script passes with it.
 Another showed that one success then gave a stricter read its whole `WAIT` again, so the router now keeps the bound that was met (`test_routed_snapshot_waits.py`).
-A third showed that a successful `LATEST` must not count as `MAXSTALE 0`.
+A third showed that a successful `LATEST` must not count as `MAXSTALE 0`, nor a met `MAXSTALE` as a proof. So all such reads with `LATEST` or `BARRIER` are still sent one at a time.
 
 **Test.** `test_routed_snapshots_share_one_wait`.

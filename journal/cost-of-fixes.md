@@ -48,7 +48,7 @@ A 404 for that manifest [takes two more GETs and a listing](bug-false-404-passes
 A silent node of any version can [block it for 5 minutes](bug-upgrade-ignores-follower-of-earlier-term.md).
 `fstore copy`, `purge` and `upgrade` [report a damaged object after 10 s](bug-copy-purge-upgrade-fail-on-corrupt-replies.md), or after a given timeout.
 
-A reload of the users file [visits every connection](bug-revoked-connections-fill-max-clients.md). In a routed snapshot, reads with a bound that were queued behind a refused read are [sent one at a time](bug-routed-snapshots-wait-once-each.md) until one succeeds.
+A reload of the users file [visits every connection](bug-revoked-connections-fill-max-clients.md). In a routed snapshot, reads with a bound that were queued behind a refused read are [sent one at a time](bug-routed-snapshots-wait-once-each.md), with `MAXSTALE` only until one succeeds.
 A transaction of the PHP example takes [one more round trip](bug-php-crashes-on-truncated-status.md).
 
 A follower that catches up [repeats the GET](bug-catch-up-downloads-large-segments-serially.md) of a segment that exceeds its share of the window, more than once if sizes vary widely.

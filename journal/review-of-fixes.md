@@ -61,3 +61,13 @@ reading the whole change.
 
 On commit 2d9c0d26, at load averages of about 25 to 100 on 32 cores, each of these passed 100 runs of 100 with the release build: `test_upgrade_under_faults_keeps_the_guarantees`,
 `test_minio_deleted_objects.py`, `FileDeviceTest` and `LostManifestAdoptionTest`.
+
+## Later attempts without a find
+
+| Fix | Attempt by an independent tester (a model) |
+| --- | --- |
+| Unconfirmed segments count as pending | Hung, delayed and failing GETs, also with followers of 0.3.0. No healthy primary was deposed. |
+| Stalled takeover | Listings of 4 to 25 s on all nodes. Each run had one takeover, which took about three listings, as before. |
+| Repeated successor report | Partitions that outlast the first repetition |
+| HTTP 499 | 2,951 injected replies, and 14 restarts of MinIO |
+| One confirmation of the root | Refused backups with slow or failing reads of the root |

@@ -16,9 +16,6 @@ constexpr Duration kGetTimeout = 10s;
 constexpr Duration kLongReadTimeout = 10min;
 constexpr Duration kExpiryCheckInterval = 1s;
 
-// A read that has succeeded with LATEST or BARRIER has met no particular MAXSTALE, so those rank as the weakest bound.
-Duration get_staleness_bound(const ReadOptions& options) { return options.max_staleness.value_or(Duration::max()); }
-
 }  // namespace
 
 void SnapshotForwarder::begin_snapshot(Upstream* upstream) {
@@ -42,8 +39,9 @@ Task<> SnapshotForwarder::close_upstream_after(Duration timeout) {
 
 bool SnapshotForwarder::has_divided_wait(const ReadRequest& read) const {
   const ReadOptions& options = read.options;
-  const bool follows_refusal = (!met_bound_ || get_staleness_bound(options) < *met_bound_) &&
-                               session_.waits.has_refusal_since(read.arrival_time);
+  const bool is_bound_met =
+      met_bound_ && options.max_staleness >= met_bound_ && !options.is_latest && !options.has_barrier;
+  const bool follows_refusal = !is_bound_met && session_.waits.has_refusal_since(read.arrival_time);
   return (options.wait_timeout > kDefaultWaitTimeout || follows_refusal) &&
          (options.max_staleness || options.is_latest || options.has_barrier);
 }
@@ -107,7 +105,7 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
   request.summary = summarize_reply(reply);
   if (!request.is_verbatim || is_error(reply, "STALE")) {
-    met_bound_ = request.summary.position ? std::optional(get_staleness_bound(request.options)) : std::nullopt;
+    met_bound_ = request.summary.position ? request.options.max_staleness : std::nullopt;
   }
   record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);

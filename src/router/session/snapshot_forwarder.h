@@ -15,7 +15,7 @@ class SnapshotForwarder final : private Upstream::Owner {
 
   // True for a read whose long WAIT is divided among several attempts, so that it can still be shortened. No later read
   // starts before it is answered.
-  // Also true for a read that has spent a part of its WAIT behind a refused read, until one as strict succeeds.
+  // Also true for a read that has spent a part of its WAIT behind a refused read, unless its MAXSTALE has been met.
   [[nodiscard]] bool has_divided_wait(const ReadRequest& read) const;
 
   // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
@@ -41,7 +41,7 @@ class SnapshotForwarder final : private Upstream::Owner {
   Upstream* upstream_ = nullptr;
   bool is_in_snapshot_ = false;
   bool has_timed_out_ = false;
-  // Of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
+  // MAXSTALE of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
   std::optional<Duration> met_bound_;
   std::unique_ptr<TaskGroup> expiry_task_;
 };
