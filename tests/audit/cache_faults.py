@@ -241,4 +241,4 @@ class CacheAudit(Audit):
         options = format_options(self._client_options | {"store": self._environment.tools.store_url})
         result = run_program(self._cluster.binary, "upgrade", *options)
         assert result.returncode == 0, result.stderr
-        wait_until(lambda: all(self._get_info(node)["stored_format"] == 4 for node in self._nodes), "the format is 4")
+        wait_until(lambda: all(self._get_info(node)["stored_format"] == 5 for node in self._nodes), "the format is 5")

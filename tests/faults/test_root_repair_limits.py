@@ -52,7 +52,7 @@ def test_repair_of_the_root_preserves_the_stored_format(cluster):
     damage_root(cluster)
     primary.resume()
     wait_until_writable(primary)
-    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 5" in run_successfully(cluster, "upgrade")
 
 
 def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
@@ -112,9 +112,9 @@ def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster
     upgrade.kill()
     primary.kill()
     cluster.page_store.set_faults()
-    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 5" in run_successfully(cluster, "upgrade")
     cluster.store.put_object("root", outdated_root)
-    assert cluster.start_primary().has_info(stored_format=4)
+    assert cluster.start_primary().has_info(stored_format=5)
 
 
 def test_upgrade_succeeds_on_a_slow_store(cluster):
@@ -122,7 +122,7 @@ def test_upgrade_succeeds_on_a_slow_store(cluster):
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     gate = start_request_gate(cluster)
     gate.admit_request = lambda _: time.sleep(0.9)
-    assert "from 3 to 4" in run_successfully(cluster, "upgrade", store=format_store_url(gate.port))
+    assert "from 3 to 5" in run_successfully(cluster, "upgrade", store=format_store_url(gate.port))
 
 
 def test_primary_that_restores_its_root_preserves_the_window(cluster):

@@ -25,7 +25,7 @@ from harness.waiting import wait_until
 from harness.workload import Workload
 
 # A running node meets either the root, or first a log segment, which has its own version.
-NEWER_FORMAT_MESSAGE = re.compile(r"(format version 4|'log/[\d/]+': format version [23]) needs a newer fstore")
+NEWER_FORMAT_MESSAGE = re.compile(r"(format version 5|'log/[\d/]+': format version [23]) needs a newer fstore")
 TABLES = generate_tables("t", [5000, 2], value_bytes=500)
 
 
@@ -164,8 +164,8 @@ def test_database_of_the_first_release_opens_and_its_format_is_raised_under_load
     run_successfully(cluster, "inspect", verify=True)
 
     cluster.binary = binary
-    assert "from 1 to 4" in run_successfully(cluster, "upgrade")
-    follower.wait_for_info(stored_format=4)
+    assert "from 1 to 5" in run_successfully(cluster, "upgrade")
+    follower.wait_for_info(stored_format=5)
     workload.wait_for_progress()
     follower.wait_for_checkpoint(primary.get_info()["applied_position"])
     workload.wait_for_progress()
@@ -236,17 +236,17 @@ def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
 
 def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
     primary = cluster.start_primary(create_format=1)
-    assert primary.has_info(stored_format=1, newest_stored_format=4)
+    assert primary.has_info(stored_format=1, newest_stored_format=5)
     primary.kill()
     assert_upgrade_is_refused(cluster, "only the primary knows the members")
     primary.restart()
     primary.wait_until_primary()
     term = primary.get_info()["term"]
-    assert "from 1 to 4" in run_successfully(cluster, "upgrade")
-    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+    assert "from 1 to 5" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 5" in run_successfully(cluster, "upgrade")
     primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
-    assert primary.has_info(stored_format=4, term=term)
-    assert json.loads(run_successfully(cluster, "status", json=True, interval="10ms"))["stored_format"] == 4
+    assert primary.has_info(stored_format=5, term=term)
+    assert json.loads(run_successfully(cluster, "status", json=True, interval="10ms"))["stored_format"] == 5
 
 
 @pytest.mark.page_store
@@ -258,7 +258,7 @@ def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
 
 def test_new_database_has_the_newest_format(cluster):
     cluster.start_primary()
-    assert get_stored_format(cluster) == 4
+    assert get_stored_format(cluster) == 5
 
 
 @pytest.mark.released
@@ -273,7 +273,7 @@ def test_released_database_gets_a_history_once_no_released_node_runs(cluster, bi
     assert f"needs a newer fstore on {follower.address}" in run_command(cluster, "upgrade").stderr
     assert follower.stop() == 0
     primary.wait_for_info(connected_followers=0)
-    assert "from 2 to 4" in run_successfully(cluster, "upgrade")
+    assert "from 2 to 5" in run_successfully(cluster, "upgrade")
     follower.restart()
     assert_stops_at_newer_format(follower)
 
@@ -293,7 +293,7 @@ def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
     )
     run_successfully(cluster, "upgrade")
     cluster.page_store.wait_for_injections(1)
-    assert get_stored_format(cluster) == 4
+    assert get_stored_format(cluster) == 5
 
 
 @pytest.mark.released
@@ -311,7 +311,7 @@ def test_format_of_the_third_release_is_raised_under_load(cluster, binary, third
     workload = Workload(cluster, [primary, follower], is_long=False, value_format="json")
     workload.wait_for_progress()
 
-    assert "from 3 to 4" in run_successfully(cluster, "upgrade")
+    assert "from 3 to 5" in run_successfully(cluster, "upgrade")
     for node in [primary, follower]:
         assert node.connect().call("PROMOTE") == "OK"
         workload.wait_for_progress()
@@ -359,7 +359,7 @@ def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, 
     assert_upgrade_is_refused(cluster, f"cannot tell which fstore runs on {follower.address}")
     follower.kill()
     run_successfully(cluster, "upgrade")
-    assert get_stored_format(cluster) == 4
+    assert get_stored_format(cluster) == 5
 
 
 @pytest.mark.page_store
@@ -375,7 +375,7 @@ def test_repeated_upgrade_succeeds_on_a_full_store(cluster):
     cluster.start_primary(create_format=3)
     run_successfully(cluster, "upgrade")
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
-    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 5" in run_successfully(cluster, "upgrade")
 
 
 @pytest.mark.page_store
@@ -388,4 +388,4 @@ def test_upgrade_survives_a_takeover(cluster):
     assert follower.connect().call("PROMOTE") == "OK"
     gate.release_requests()
     assert upgrade.wait_for_exit() == 0
-    assert get_stored_format(cluster) == 4
+    assert get_stored_format(cluster) == 5

@@ -11,9 +11,10 @@ enum class StoredFormat : uint8_t {
   k2 = 2,  // Adds compressed pages, and a merge policy for large rows and deletions.
   k3 = 3,  // Adds the history, the times of segments, and the origins of a copy.
   k4 = 4,  // Adds version 4 of the root.
+  k5 = 5,  // Adds version 5 of the root.
 };
 
-inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k4;
+inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k5;
 
 constexpr bool is_known_format(StoredFormat format) {
   return format >= StoredFormat::k1 && format <= kNewestStoredFormat;
