@@ -159,12 +159,20 @@ def test_cache_only_node_is_no_replica(cluster, nodes):
     assert redis.Sentinel([(LOOPBACK, primary.port)]).discover_slaves("fstore") == [(LOOPBACK, follower.port)]
 
 
-def test_primary_with_all_its_followers_names_itself_during_a_store_outage(cluster, nodes):
+def test_no_node_names_a_primary_during_a_long_store_outage(cluster, nodes):
     primary, _ = nodes
     cluster.store.pause()
-    wait_until(lambda: primary.get_info()["staleness_ms"] > 6000, "the primary is stale")
-    assert primary.connect().call(*GET_ADDRESS) == [HOST, b"%d" % primary.port]
+    for node in nodes:
+        wait_until(lambda node=node: node.get_info()["staleness_ms"] > 8000, "the node is stale")
+        client = node.connect()
+        assert client.call(*GET_ADDRESS) is None
+        assert client.call("ROLE")[:3] == [b"slave", b"", 0]
+        assert not node.get_info()["primary_address"]
+        assert "primary=unknown" in client.expect_error("READONLY", "TABLE.CREATE", "refused").text
+        assert b"replica" in client.call("HELLO", 2)
     cluster.store.resume()
+    for client in (node.connect() for node in nodes):
+        wait_until(lambda client=client: client.call(*GET_ADDRESS) == [HOST, b"%d" % primary.port], "it is named")
 
 
 def test_primary_that_is_replaced_by_a_node_which_could_not_verify_it_does_not_name_itself(cluster):
@@ -188,7 +196,6 @@ def test_primary_that_is_replaced_by_a_node_which_could_not_verify_it_does_not_n
         )
 
 
-@pytest.mark.xfail(reason="the primary cannot tell this partition from an outage of the store", strict=False)
 def test_replaced_primary_whose_followers_have_all_lost_the_store_does_not_name_itself(cluster):
     replaced = cluster.start_primary(use_proxies=True)
     follower = cluster.start_follower(use_proxies=True)

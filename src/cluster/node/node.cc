@@ -327,11 +327,6 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   follower_.reset();
   const Term term = leadership.root.root.term;
   primary_verifier_.begin_own_term(term);
-  TaskGroup successor_report;
-  if (!leadership.predecessor_address.empty() && leadership.predecessor_address != options_.advertise_address) {
-    successor_report.spawn(repeat_successor_report(environment_.transport, leadership.predecessor_address,
-                                                   leadership.root.root.database_id, term));
-  }
   is_primary_ = true;
   engine_.certify_freshness(leadership.log_end.get_freshness());
   errors_.mark_started();
@@ -383,14 +378,14 @@ NodeStatus Node::get_status() const {
   status.placement = placement_.get_placement();
   status.log_queue = log_capacity_.get_statistics();
   status.is_loading_hot_pages = hot_page_saver_ && hot_page_saver_->is_loading(environment_.control.get_time());
-  status.successor_report_time = freshness_.get_successor_report_time();
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
     status.claim_id = root->primary_nonce;
     status.recorded_primary_address = root->primary_address;
+    status.may_be_replaced = !primary_verifier_.has_recent_proof(root->term, environment_.control.get_time());
     if (const std::optional<NodeId> primary_id = primary_verifier_.find_confirmed_primary(root->term)) {
-      status.primary_address = root->primary_address;
+      if (!status.may_be_replaced) status.primary_address = root->primary_address;
       status.primary_id = *primary_id;
     } else {
       status.primary_error = primary_verifier_.get_last_error();
@@ -411,7 +406,11 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
         if (!primary_ || is_draining_ || primary_->get_write_suspension().is_active()) {
           return control_tasks_.spawn(refuse_write(std::move(promise), start_time));
         }
-        if (term != kAnyTerm && term != primary_->get_term()) {
+        // Only READONLY makes a Sentinel client search for the primary. One that names a term compares the nodes
+        // itself.
+        if (term != kAnyTerm ? term != primary_->get_term()
+                             : publisher_->get_probe_time() != kDistantPast &&
+                                   !primary_verifier_.has_recent_proof(primary_->get_term(), get_current_time())) {
           return promise.set_value({WriteResult::Outcome::kReadOnly});
         }
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {

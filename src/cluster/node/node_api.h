@@ -52,9 +52,10 @@ struct NodeStatus {
   PeerStatistics peers;
   QueueStatistics log_queue;
   NodeId node_id = 0;
-  NodeId primary_id = 0;      // Of the node at `primary_address`, or 0.
-  std::string primary_error;  // Why `primary_address` is empty.
-  TimePoint successor_report_time = kDistantPast;
+  NodeId primary_id = 0;      // Of the verified node at `recorded_primary_address`, or 0.
+  std::string primary_error;  // Why `primary_id` is 0.
+  // The node has no recent proof that `term` is current, so `primary_address` is empty.
+  bool may_be_replaced = false;
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.

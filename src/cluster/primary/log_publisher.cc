@@ -120,10 +120,10 @@ void LogPublisher::handle_message(Subscriber& subscriber, const SwitchoverReques
   switchover_requested_.notify_all();
 }
 
-// The sender need not be streaming: it cannot verify a primary that has lost the store.
-void LogPublisher::handle_message(Subscriber& /*subscriber*/, const SuccessorReport& report) {
-  if (report.term <= term_) return;
-  replica_.freshness.record_successor_report();
+// A sender that is not streaming may belong to a duplicate of the database.
+void LogPublisher::handle_message(Subscriber& sender, const SuccessorReport& report) {
+  if (!sender.is_streaming() || report.term <= term_) return;
+  replica_.freshness.record_successor_report(report.term);
   for (const auto& subscriber : subscribers_) subscriber->send_message(report);
 }
 

@@ -67,7 +67,7 @@ class LogPublisher {
   void handle_message(Subscriber& subscriber, const StartStream& start);
   void handle_message(Subscriber& subscriber, const Probe& probe);
   void handle_message(Subscriber& subscriber, const SwitchoverRequest& request);
-  void handle_message(Subscriber& subscriber, const SuccessorReport& report);
+  void handle_message(Subscriber& sender, const SuccessorReport& report);
   template <typename CacheMessage>
   static void handle_message(Subscriber& subscriber, const CacheMessage& message) {
     if (subscriber.cache_session) subscriber.cache_session->handle_message(message);

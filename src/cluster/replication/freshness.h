@@ -29,12 +29,22 @@ class FreshnessSchedule {
   void record_poll(TimePoint time) { poll_time_ = std::max(poll_time_, time); }
   void clear_poll_time() { poll_time_ = kDistantPast; }
 
-  // Thread-safe. When another node last reported a successor of the primary. A later proof refutes the report.
-  [[nodiscard]] TimePoint get_successor_report_time() const { return successor_report_time_; }
-  void record_successor_report() { successor_report_time_ = get_current_time(); }
+  // These four are thread-safe. A verified primary has confirmed its term after get_confirmation_time().
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
+  void record_confirmation(TimePoint time) { confirmation_time_ = time; }
+  // True if a verified node has reported a term after `term`, later than `time`.
+  [[nodiscard]] bool has_reported_successor(Term term, TimePoint time) const {
+    return reported_term_ > term && report_time_.load() > time;
+  }
+  void record_successor_report(Term term) {
+    reported_term_ = term;
+    report_time_ = get_current_time();
+  }
 
  private:
-  std::atomic<TimePoint> successor_report_time_ = kDistantPast;
+  std::atomic<TimePoint> confirmation_time_ = kDistantPast;
+  std::atomic<Term> reported_term_ = 0;
+  std::atomic<TimePoint> report_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
   std::atomic<TimePoint> requested_time_ = kDistantPast;
   Signal requested_;

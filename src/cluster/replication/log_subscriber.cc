@@ -17,7 +17,6 @@ constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kMaxForeignReconnectDelay = 30s;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxPendingBytes = 32 * kMiB;
-constexpr Duration kSuccessorReportInterval = 2s;
 
 }  // namespace
 
@@ -193,13 +192,14 @@ void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspen
   contact_.suspension = suspension;
 }
 
-void LogSubscriber::handle_message(Stream& stream, const SuccessorReport& /*report*/) {
-  if (stream.is_verified) replica_.freshness.record_successor_report();
+void LogSubscriber::handle_message(Stream& stream, const SuccessorReport& report) {
+  if (stream.is_verified) replica_.freshness.record_successor_report(report.term);
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   if (!stream.is_verified) return;
   contact_.answered_probe_time = get_freshness(reply).servable.time;
+  replica_.freshness.record_confirmation(contact_.answered_probe_time);
   contact_.sent_position = reply.sent_position;
   tailer_.note_started_term(stream.term);
   if (tailer_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
@@ -223,23 +223,6 @@ Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration
   if (!channel) co_return channel.error().code == ErrorCode::kPermissionDenied;
   (*channel)->send_message(encode_message(Subscribe{root.database_id, UINT64_MAX}));
   co_return (co_await (*channel)->receive_message(timeout)).has_value();
-}
-
-Task<> repeat_successor_report(Transport& transport, std::string address, uint64_t database_id, Term term) {
-  while (true) {
-    co_await sleep_for(kSuccessorReportInterval);
-    const Result<std::unique_ptr<Channel>> channel =
-        co_await transport.connect(address, get_current_time() + kConnectTimeout);
-    if (has_error_code(channel, ErrorCode::kPermissionDenied)) co_return;
-    if (!channel) continue;
-    (*channel)->send_message(encode_message(Subscribe{database_id, Subscribe::kHandshake}));
-    const Result<SharedBytes> bytes = co_await (*channel)->receive_message(kIdleTimeout);
-    if (!bytes) co_return;
-    const Result<Hello> hello = decode_message<Hello>(**bytes);
-    if (!hello || !hello->accepts_message(SuccessorReport::kType)) co_return;
-    (*channel)->send_message(encode_message(SuccessorReport{term}));
-    co_await sleep_for(kIdleTimeout);  // Closing the channel discards its unsent bytes.
-  }
 }
 
 }  // namespace fstore

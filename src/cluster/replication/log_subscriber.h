@@ -100,8 +100,4 @@ class LogSubscriber {
 // True if a node of this database or of a copy, at the address that `root` names, sends a heartbeat within `timeout`.
 Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout);
 
-// Reports `term` to the replaced primary at `address`, until the node there accepts a connection and then does not
-// answer as a primary. The report is repeated for the followers that reconnect to it later.
-Task<> repeat_successor_report(Transport& transport, std::string address, uint64_t database_id, Term term);
-
 }  // namespace fstore

@@ -11,6 +11,9 @@ namespace {
 using enum PrimaryIdentity;
 
 constexpr Duration kMinChallengeTimeout = 1s;
+// It exceeds a timed-out read of the root with its retry. It is below the default write timeout, so that a client whose
+// write has timed out is not sent to the same node again.
+constexpr Duration kMaxTermProofAge = 7500ms;
 constexpr int kChallengesPerWarning = 20;
 
 }  // namespace
@@ -19,6 +22,11 @@ std::optional<NodeId> PrimaryVerifier::find_confirmed_primary(Term term) const {
   const MutexLock lock(mutex_);
   if (!confirmed_primary_ || confirmed_primary_->first != term) return std::nullopt;
   return confirmed_primary_->second;
+}
+
+bool PrimaryVerifier::has_recent_proof(Term term, TimePoint now) const {
+  const TimePoint time = std::max(replica_.roots.get_last_read_time(), replica_.freshness.get_confirmation_time());
+  return now - time <= kMaxTermProofAge && !replica_.freshness.has_reported_successor(term, time);
 }
 
 void PrimaryVerifier::begin_term(Term term) {

@@ -38,6 +38,8 @@ class PrimaryVerifier {
   [[nodiscard]] bool is_confirmed() const { return identity_ == PrimaryIdentity::kVerified; }
   // Thread-safe. Returns nothing unless the primary of `term` is confirmed.
   [[nodiscard]] std::optional<NodeId> find_confirmed_primary(Term term) const;
+  // Thread-safe. True if this node or the primary has lately found `term` in the store, and no successor is reported.
+  [[nodiscard]] bool has_recent_proof(Term term, TimePoint now) const;
   // True while the verification result for the primary of `term` is expected soon.
   [[nodiscard]] bool is_pending(Term term) const { return term != term_ || identity_ == PrimaryIdentity::kPending; }
   Signal& get_change_signal() { return changed_; }

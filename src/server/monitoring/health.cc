@@ -70,7 +70,7 @@ Diagnosis check_staleness(const HealthInput& input) {
 
 Diagnosis check_primary_connection(const HealthInput& input) {
   const NodeStatus& status = input.current.status;
-  if (status.is_primary || !status.primary_address.empty() || status.primary_error.empty()) return {};
+  if (status.is_primary || status.primary_id != 0 || status.primary_error.empty()) return {};
   return {true, fmt::format("no log stream from the primary at {}: {}", status.recorded_primary_address,
                             status.primary_error)};
 }

@@ -9,9 +9,6 @@
 
 namespace fstore {
 
-// Why a primary that cannot reach the store may have a successor.
-enum class ReplacementRisk : uint8_t { kNone, kNoFollower, kLostFollower };
-
 // The address of the last primary that the node has verified, or of the recorded one until then. Thread-safe.
 class PrimaryWatch {
  public:
@@ -35,13 +32,7 @@ class PrimaryWatch {
   }
   Signal& get_change_signal() { return changed_; }
 
-  void set_replacement_risk(ReplacementRisk risk) { replacement_risk_ = risk; }
-  // True while this node is, or follows, a primary that may have a successor of which it cannot learn.
-  [[nodiscard]] bool may_be_replaced() const { return replacement_risk_ != ReplacementRisk::kNone; }
-  [[nodiscard]] bool has_lost_follower() const { return replacement_risk_ == ReplacementRisk::kLostFollower; }
-
  private:
-  std::atomic<ReplacementRisk> replacement_risk_ = ReplacementRisk::kNone;
   mutable Mutex mutex_;
   uint64_t term_ ABSL_GUARDED_BY(mutex_) = 0;
   std::string address_ ABSL_GUARDED_BY(mutex_);

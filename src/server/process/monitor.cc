@@ -10,24 +10,6 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kControlTimeout = 30s;
 // Several refreshes have failed to help by then, but a restart may bring other credentials.
 constexpr Duration kRejectionTimeout = 10s;
-// Above the duration of a slow store request with its retry.
-constexpr Duration kMaxPrimaryStaleness = 5s;
-
-// Only the store proves that a primary has a successor. Without the store, followers that stay are the only evidence
-// that it has none.
-ReplacementRisk assess_replacement_risk(const NodeCondition& condition, const ServerState& context) {
-  const InfoState& state = context.info;
-  if (condition.staleness <= kMaxPrimaryStaleness) return ReplacementRisk::kNone;
-  if (condition.status.successor_report_time > get_current_time() - condition.staleness)
-    return ReplacementRisk::kLostFollower;
-  if (!condition.status.is_primary) return ReplacementRisk::kNone;
-  // The list forgets a lost follower after some minutes.
-  if (context.primary_watch.has_lost_follower()) return ReplacementRisk::kLostFollower;
-  if (state.followers.empty()) return ReplacementRisk::kNoFollower;
-  const bool has_lost_follower =
-      std::ranges::any_of(state.followers, [](const auto& entry) { return !entry.second.is_connected; });
-  return has_lost_follower ? ReplacementRisk::kLostFollower : ReplacementRisk::kNone;
-}
 
 }  // namespace
 
@@ -72,7 +54,6 @@ Task<> Monitor::sample_node() {
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
     context_.primary_watch.observe_status(condition.status);
-    context_.primary_watch.set_replacement_risk(assess_replacement_risk(condition, context_));
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
     if (condition.status.is_primary) events_.observe_followers(subscribers->take_value(), control_reply_time_);
@@ -128,7 +109,7 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   if (expects_primary && expects_primary != is_primary) {
     return make_text_response(503, is_primary ? "primary" : "follower");
   }
-  if (expects_primary == true && assess_replacement_risk(condition, context_) != ReplacementRisk::kNone) {
+  if (expects_primary == true && condition.status.may_be_replaced) {
     return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.

@@ -13,7 +13,8 @@ using Wait = CommandExecutor::Wait;
 constexpr const char* kDefaultUser = "default";
 
 bool is_redis_master(const ServerState& context) {
-  return context.node.get_status().is_primary && !context.primary_watch.may_be_replaced();
+  const NodeStatus status = context.node.get_status();
+  return status.is_primary && !status.may_be_replaced;
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ Result<SentinelQuery> parse_sentinel_query(Arguments arguments) {
 }
 
 void write_sentinel_reply(SentinelQuery query, const Topology& topology, ReplyWriter writer) {
-  const std::string address = topology.may_be_replaced ? "" : topology.condition.status.primary_address;
+  const std::string& address = topology.condition.status.primary_address;
   const auto [host, port] = split_address(address);
   switch (query) {
     case kMasterAddress:

@@ -84,13 +84,10 @@ void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size
   Transaction transaction = builder.take_transaction();
   std::string tenant(
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
-  // Only READONLY makes a Sentinel client search for the primary. A client that names a term compares the nodes itself.
-  const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.has_lost_follower();
   const TimePoint start_time = get_start_time(arrival_time);
-  writes_.add_write(is_redirected ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
-                                  : worker_.context.node.submit_write(client_.id, std::move(transaction),
-                                                                      client_.write_term, start_time),
-                    command_count, builder.get_memory_bytes(), std::move(tenant), start_time);
+  writes_.add_write(
+      worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time),
+      command_count, builder.get_memory_bytes(), std::move(tenant), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {

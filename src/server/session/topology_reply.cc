@@ -7,7 +7,6 @@ namespace fstore {
 Topology get_topology(ServerState& context) {
   Topology topology{get_node_condition(context), context.info.zone, context.info.advertised_address};
   context.primary_watch.observe_status(topology.condition.status);
-  topology.may_be_replaced = context.primary_watch.may_be_replaced();
   if (!topology.condition.status.is_primary) return topology;
   for (const auto& [address, follower] : context.info.followers) {
     if (!follower.is_connected) continue;
@@ -18,10 +17,7 @@ Topology get_topology(ServerState& context) {
 
 NodeCondition get_redis_condition(const Topology& topology) {
   NodeCondition condition = topology.condition;
-  if (topology.may_be_replaced) {
-    condition.status.is_primary = false;
-    condition.status.primary_address.clear();
-  }
+  if (condition.status.may_be_replaced) condition.status.is_primary = false;
   return condition;
 }
 
@@ -83,7 +79,8 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   write_duration("write_timeout_ms", topology.options.write_timeout);
   write_duration("snapshot_timeout_ms", topology.options.snapshot_timeout);
   write_number("primary_id", status.primary_id);
-  write_text("primary_address", status.primary_address);
+  // A router compares the terms of all nodes, and binds each write to one, so it needs no proof of this term.
+  write_text("primary_address", status.primary_id != 0 ? status.recorded_primary_address : "");
   writer.write_string("followers");
   writer.write_array_header(topology.followers.size());
   for (const SubscriberInfo& follower : topology.followers) {

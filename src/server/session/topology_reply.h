@@ -16,7 +16,6 @@ struct Topology {
   std::string address;                    // Advertised.
   std::vector<SubscriberInfo> followers;  // The connected ones. Only the primary has any.
   SessionOptions options{};               // Set by collect_topology().
-  bool may_be_replaced = false;           // See PrimaryWatch.
 };
 
 // Returns the host, without brackets, and the port. Both are empty if `address` is.

@@ -22,6 +22,7 @@ class FencingTest : public ClusterFixture {
 
 TEST_F(FencingTest, DeposedPrimaryNamesItsSuccessorOnceItReadsTheRoot) {
   start_cluster();
+  put_row("k", "old");  // On an open connection, the next write arrives before the report of the successor.
   inject_fault(0, kGet, kRootKey, kHoldRequest);
   replace_paused_primary();
   get_node(0).resume();
