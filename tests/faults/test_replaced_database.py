@@ -79,25 +79,6 @@ def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluste
     assert_database_has(cluster, OLD_TABLES)
 
 
-@pytest.mark.xfail(reason="a restored object has the same name and ETag as the deleted one", strict=False)
-def test_late_deletions_spare_a_store_that_was_rolled_back(cluster):
-    gate = start_request_gate(cluster)
-    old_primary = cluster.start_primary(store=format_store_url(gate.port), create_history="0s", **SHORT_RETENTION)
-    old_primary.wait_for_checkpoint(write_tables(old_primary.connect(), OLD_TABLES))
-    objects = {key: body for key in cluster.store.list_objects() if (body := cluster.store.find_object(key))}
-    gate.hold_from("DELETE", "/packs/")
-    old_primary.connect().write("TABLE.DROP", "old")
-    gate.wait_until_holding()
-    old_primary.kill()
-
-    delete_all_objects(cluster)
-    for key, body in objects.items():
-        cluster.store.put_object(key, body)
-    run_successfully(cluster, "inspect", verify=True)
-    gate.release_requests()
-    assert_database_has(cluster, OLD_TABLES)
-
-
 @pytest.mark.parametrize(("stored_format", "key_part"), [(4, "/packs/"), (3, "/packs/"), (4, "/log/")])
 def test_late_puts_spare_the_recreated_database(cluster, stored_format, key_part):
     gate = start_request_gate(cluster)

@@ -8,14 +8,15 @@ import threading
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from datetime import datetime
 from fnmatch import fnmatchcase
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs
+from urllib.parse import parse_qs, parse_qsl
 
-from botocore.auth import S3SigV4Auth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
@@ -38,6 +39,12 @@ class IssuedCredentials:
 
     def allows_request(self, method: str, path: str) -> bool:
         action = "s3:ListBucket" if "list-type=" in path else f"s3:{method.title()}Object"
+        if "versionId=" in path:
+            action += "Version"
+        elif "versioning=" in path:
+            action = "s3:GetBucketVersioning"
+        elif "versions=" in path:
+            action = "s3:ListBucketVersions"
         resource = "arn:aws:s3:::" + path.partition("?")[0].strip("/")
         return not self.policy or any(
             action in statement["Action"] and fnmatchcase(resource, statement["Resource"])
@@ -145,7 +152,16 @@ class RequestHandler(BaseHTTPRequestHandler):
         return 200, {}, text.encode()
 
     def _check_request(self, body: bytes) -> Response | None:
-        match = AUTHORIZATION.search(self.headers.get("authorization", ""))
+        query = dict(parse_qsl(self.path.partition("?")[2]))
+        is_presigned = "X-Amz-Signature" in query
+        authorization, token = self.headers.get("authorization", ""), self.headers["x-amz-security-token"]
+        if is_presigned:
+            fields = ["Credential", "SignedHeaders", "Signature"]
+            authorization = ", ".join(f"{name}={query['X-Amz-' + name]}" for name in fields)
+            token = query.get("X-Amz-Security-Token")
+            if time.time() > datetime.fromisoformat(query["X-Amz-Date"]).timestamp() + int(query["X-Amz-Expires"]):
+                return make_s3_error(403, "AccessDenied", "<Message>Request has expired</Message>")
+        match = AUTHORIZATION.search(authorization)
         if not match:
             return make_s3_error(403, "AccessDenied")
         key_id, region, signed_names, signature = match.groups()
@@ -154,16 +170,17 @@ class RequestHandler(BaseHTTPRequestHandler):
         if region != REGION:
             return make_s3_error(400, "AuthorizationHeaderMalformed", f"<Region>{REGION}</Region>")
         issued = self.server.issued.get(key_id)
-        if not issued or issued.token != self.headers["x-amz-security-token"]:
+        if not issued or issued.token != token:
             return make_s3_error(403, "InvalidAccessKeyId")
         if issued.expiry_time <= time.time():
             self.server.expired_request_count += 1
             return make_s3_error(400, "ExpiredToken", f"<Token-0>{issued.token}</Token-0>")
 
         names = {*signed_names.split(";"), *(name for name in self.headers if name.startswith("x-amz-"))}
-        request = AWSRequest(self.command, self.server.url + self.path, {name: self.headers[name] for name in names})
-        request.context["timestamp"] = self.headers["x-amz-date"]
-        signer = S3SigV4Auth(Credentials(key_id, issued.secret), "s3", REGION)
+        url = self.server.url + re.sub(r"&X-Amz-Signature=\w+", "", self.path)
+        request = AWSRequest(self.command, url, {name: self.headers[name] for name in names})
+        request.context["timestamp"] = query.get("X-Amz-Date", self.headers["x-amz-date"])
+        signer = (S3SigV4QueryAuth if is_presigned else S3SigV4Auth)(Credentials(key_id, issued.secret), "s3", REGION)
         if signer.signature(signer.string_to_sign(request, signer.canonical_request(request)), request) != signature:
             return make_s3_error(403, "SignatureDoesNotMatch")
         if body and self.headers["x-amz-content-sha256"] != hashlib.sha256(body).hexdigest():

@@ -77,7 +77,7 @@ class GateRequestHandler(BaseHTTPRequestHandler):
         body_size = int(self.headers.get("Content-Length", 0))
         if len(body := self.rfile.read(body_size)) < body_size:
             raise ConnectionResetError
-        if (damaged_key := self.server.damaged_key) and self.path.endswith(damaged_key):
+        if (damaged_key := self.server.damaged_key) and self.path.partition("?")[0].endswith(damaged_key):
             if self.command == "GET":
                 raise ConnectionResetError
             self.server.damaged_key = None

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import struct
 import subprocess
 import time
 from datetime import UTC, datetime
@@ -10,50 +9,11 @@ from datetime import UTC, datetime
 import pytest
 
 from harness.boot_id import REBOOT_LIBRARY_SOURCE
-from harness.requirements import require_program
+from harness.clock import preload_clock_library
 from harness.store import format_store_url
 from harness.transfer import run_command
 
 WINDOW_S = 24 * 3600
-CLOCK_LIBRARY_SOURCE = """
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static volatile long* offset_s;
-__attribute__((constructor)) static void map_offset(void) {
-  offset_s = mmap(NULL, sizeof(long), PROT_READ, MAP_SHARED, open(getenv("CLOCK_OFFSET_PATH"), O_RDONLY), 0);
-}
-int clock_gettime(clockid_t clock, struct timespec* result) {
-  const int status = syscall(SYS_clock_gettime, clock, result);
-  if ((clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) && offset_s != NULL) result->tv_sec += *offset_s;
-  return status;
-}
-time_t time(time_t* output) {
-  struct timespec now;
-  clock_gettime(CLOCK_REALTIME, &now);
-  if (output != NULL) *output = now.tv_sec;
-  return now.tv_sec;
-}
-"""
-
-
-def preload_clock_library(cluster, tmp_path, extra_source=""):
-    """Returns a function that sets the offset of the nodes' wall clock, in seconds."""
-    require_program("cc")
-    library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
-    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
-    subprocess.run(arguments, input=extra_source + CLOCK_LIBRARY_SOURCE, text=True, check=True)
-    offset_path.write_bytes(bytes(8))
-
-    def set_clock_offset(offset_s):
-        with offset_path.open("r+b") as offset_file:
-            offset_file.write(struct.pack("q", offset_s))
-
-    cluster.node_environment = {"LD_PRELOAD": str(library_path), "CLOCK_OFFSET_PATH": str(offset_path)}
-    return set_clock_offset
 
 
 @pytest.mark.page_store

@@ -73,7 +73,7 @@ ObjectListing MemoryBucket::list_objects(const std::string& prefix,
       listing.continuation_token = entry->first;
       break;
     }
-    listing.objects.push_back({entry->first, entry->second.body->size()});
+    listing.objects.push_back({entry->first, entry->second.body->size(), entry->second.etag});
   }
   std::ranges::reverse(listing.objects);
   return listing;
@@ -207,9 +207,13 @@ Future<Result<ObjectListing>> MemoryObjectStore::list_page(ListRequest request) 
                                        });
 }
 
-Future<Status> MemoryObjectStore::delete_object(std::string key) {
-  key = get_key_namespace().qualify_key(std::move(key));
-  return submit_request<void>({StoreOperation::kDelete, key}, [&bucket = bucket_, key] {
+Future<Status> MemoryObjectStore::submit_deletion(DeleteRequest request) {
+  const std::string key = get_key_namespace().qualify_key(std::move(request.key));
+  const Duration lifetime = request.expiry_time ? *request.expiry_time - get_current_time() : kDeletionLifetime;
+  const TimePoint expiry_time = bucket_.get_executor().get_time() + lifetime;
+  return submit_request<void>({StoreOperation::kDelete, key}, [&bucket = bucket_, key, expiry_time]() -> Status {
+    if (bucket.get_executor().get_time() >= expiry_time)
+      return make_error(ErrorCode::kUnavailable, "the deletion of {} has expired", key);
     bucket.delete_object(key);
     return Status();
   });

@@ -108,7 +108,7 @@ class MemoryObjectStore final : public ObjectStore {
   Future<Result<StoredObject>> get_object(GetRequest request) override;
   Future<Result<std::string>> put_object(PutRequest request) override;
   Future<Result<ObjectListing>> list_page(ListRequest request) override;
-  Future<Status> delete_object(std::string key) override;
+  Future<Status> submit_deletion(DeleteRequest request) override;
   [[nodiscard]] StoreTraffic get_traffic() const override;
 
   void set_latency(Duration latency);

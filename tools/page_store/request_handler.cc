@@ -12,9 +12,10 @@ constexpr size_t kMaxControlBodySize = 64 * kKiB;
 
 S3Result<void> authenticate_request(const PageStoreState& state, const HttpRequestHead& head,
                                     std::string_view payload_hash) {
-  if (state.options.credentials.empty()) return {};
-  const auto verified =
-      verify_signature(head, payload_hash, state.options.credentials, std::chrono::system_clock::now());
+  const auto now = std::chrono::system_clock::now();
+  auto verified = verify_expiry(head, now);
+  if (verified && !state.options.credentials.empty())
+    verified = verify_signature(head, payload_hash, state.options.credentials, now);
   if (verified) return {};
   return make_s3_error(403, verified.error().code, verified.error().message);
 }

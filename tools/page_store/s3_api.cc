@@ -32,7 +32,8 @@ tl::unexpected<HttpResponse> reject_feature(std::string_view feature) {
 
 S3Result<void> check_query(const HttpFields& query, std::initializer_list<std::string_view> supported_names) {
   for (const auto& [name, value] : query) {
-    if (name != "x-id" && std::ranges::find(supported_names, name) == supported_names.end()) {
+    if (name != "x-id" && !name.starts_with("X-Amz-") &&
+        std::ranges::find(supported_names, name) == supported_names.end()) {
       return reject_feature(fmt::format("query parameter {:?}", name));
     }
   }

@@ -146,7 +146,8 @@ class FullStoreCollector {
     // No checksum covers the type that was read, and a seal must never be deleted. Only a segment has this byte.
     FSTORE_CO_RETURN_IF_ERROR(co_await store_.get_object({*key, ByteRange{kEnvelopeBytes, 1}}));
     FSTORE_CO_RETURN_IF_ERROR(co_await collector_.confirm_root());
-    co_return co_await store_.delete_object(*key);
+    DeleteRequest request{*key, collector_.get_deletion_expiry_time()};
+    co_return co_await store_.submit_deletion(std::move(request));
   }
 
   // A refused update may skip the root's checkpoint for the next, which then starts the readable history. Returns true

@@ -341,7 +341,8 @@ Task<> GarbageCollector::run_deletions() {
 }
 
 Task<> GarbageCollector::delete_object(std::string key) {
-  const Status status = co_await store_.delete_object(key);
+  DeleteRequest request{key, get_deletion_expiry_time()};
+  const Status status = co_await store_.submit_deletion(std::move(request));
   scheduled_keys_.erase(key);
   if (status) co_return record_rare_branch("object collected");
   errors_.report_error("deleting garbage", status.error());

@@ -20,7 +20,8 @@ namespace fstore {
 //
 // It decides only from roots that were stored, and never touches a later term's objects. Every later root
 // descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
-// That does not hold on a store that was rolled back, so it deletes only while a recent read of the root has its term.
+// That does not hold on a store that was rolled back, so it deletes only while a recent read of the root has its term,
+// and each DELETE expires a few seconds after that read.
 // Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
 class GarbageCollector {
  public:
@@ -53,6 +54,8 @@ class GarbageCollector {
   void request_pack_listing() { is_pack_listing_requested_ = true; }
   // Succeeds if a DELETE may be sent before the caller suspends. It reads the root unless a read is recent.
   Task<Status> confirm_root();
+  // For a DELETE that relies on the last confirmation.
+  [[nodiscard]] TimePoint get_deletion_expiry_time() const { return confirmation_expiry_time_ + kDeletionLifetime; }
 
   [[nodiscard]] const HeldPacks& get_held_packs() const { return held_packs_; }
 

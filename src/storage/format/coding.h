@@ -164,6 +164,8 @@ enum class ObjectType : uint8_t {
   kHeldPackList = 12,
   kNodes = 14,
   kCopyClaim = 15,
+  kVerifiedPacks = 251,
+  kPurgeDeadlines = 252,
   kLeaseTimers = 253,
   kPendingErasure = 254,
   kHotPages = 255,  // Only on local disks.

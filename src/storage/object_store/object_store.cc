@@ -10,6 +10,13 @@ void ObjectListing::select_namespace(KeyNamespace key_namespace) {
   }
 }
 
+Future<Result<bool>> ObjectStore::is_bucket_versioned() { return make_ready_future<Result<bool>>(false); }
+
+Future<Result<VersionListing>> ObjectStore::list_noncurrent_versions(
+    const std::string& /*prefix*/, const std::optional<NoncurrentVersion>& /*marker*/) {
+  return make_ready_future<Result<VersionListing>>(VersionListing());
+}
+
 void ObjectStore::record_response_time(uint64_t response_time_ms, TimePoint request_time) {
   const auto offset_ms = static_cast<int64_t>(response_time_ms + kStoreTimeResolutionMs -
                                               to_milliseconds(request_time.time_since_epoch()));

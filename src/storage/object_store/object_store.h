@@ -50,6 +50,17 @@ struct ListRequest {
   Priority priority = Priority::kBackground;
 };
 
+// A store that is rolled back has deleted objects again, under the same names, so a late DELETE must have no effect.
+inline constexpr Duration kDeletionLifetime = 5s;
+
+struct DeleteRequest {
+  std::string key;
+  // On the caller's monotonic clock; kDeletionLifetime after the call by default. The store refuses a request that
+  // arrives later, which fails with kUnavailable.
+  std::optional<TimePoint> expiry_time;
+  std::optional<std::string> version_id;  // Deletes this version of the object permanently.
+};
+
 // S3 truncates its times to seconds.
 inline constexpr uint64_t kStoreTimeResolutionMs = 1000;
 
@@ -64,6 +75,18 @@ struct StoredObject {
 struct ObjectSummary {
   std::string key;
   uint64_t size = 0;
+  std::string etag;  // Empty if the store lists none.
+};
+
+// A version that a versioned bucket keeps of a deleted or replaced object.
+struct NoncurrentVersion {
+  std::string stored_key;
+  std::string version_id;
+};
+
+struct VersionListing {
+  std::vector<NoncurrentVersion> versions;
+  std::optional<NoncurrentVersion> next_marker;  // Absent on the last page.
 };
 
 struct ObjectListing {
@@ -117,7 +140,14 @@ class ObjectStore {
     return list_page({std::move(prefix), std::move(continuation_token)});
   }
   // Succeeds if the object does not exist.
-  virtual Future<Status> delete_object(std::string key) = 0;
+  virtual Future<Status> submit_deletion(DeleteRequest request) = 0;
+  Future<Status> delete_object(std::string key) { return submit_deletion({std::move(key)}); }
+
+  // True if versioning of the bucket is enabled or suspended. False for a store that does not implement it.
+  virtual Future<Result<bool>> is_bucket_versioned();
+  // Returns the page after `marker`. It covers all key namespaces, and omits delete markers.
+  virtual Future<Result<VersionListing>> list_noncurrent_versions(const std::string& prefix,
+                                                                  const std::optional<NoncurrentVersion>& marker);
 
   [[nodiscard]] virtual StoreTraffic get_traffic() const = 0;
   // The replies by which the store has asked for fewer requests, even if a retry succeeded. It is cheap to call.

@@ -18,10 +18,16 @@ class RequestAuthorizer {
 
   // Precedes each attempt. `body` may be null.
   void authorize_request(HttpRequestHead& head, const std::string* body);
+  // Replaces that for a request without a body that the store must refuse from `expiry_time` on. `head` has not been
+  // authorized before. Both times are on the store's clock, and `expiry_time` is the later one.
+  void authorize_expiring_request(HttpRequestHead& head, std::chrono::sys_seconds now,
+                                  std::chrono::sys_seconds expiry_time);
   // Returns true if the credentials were rejected, and new ones are on their way.
   bool observe_response(const HttpResponse& response, TimePoint now);
 
  private:
+  void update_signer();
+
   std::shared_ptr<CredentialSource> credentials_;
   std::string region_;
   bool sends_checksum_header_;

@@ -18,6 +18,10 @@ constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
 // The reason for a deletion may no longer hold after a pause of the process, so later attempts are left to the caller.
 constexpr Duration kDeletionRetryPeriod = 2s;
+// `Date` and the signed expiry are both truncated to seconds, so a request with less time left could expire in transit.
+constexpr Duration kMinRemainingLifetime = 2500ms;
+// The `Date` of a larger response is outdated by the time of its transfer.
+constexpr size_t kMaxClockSampleBytes = 64 * kKiB;
 constexpr int kProgressChecksPerStallTimeout = 8;
 // A transfer that progresses is abandoned only below this rate, since many may share one link.
 constexpr uint64_t kMinBytesPerSecond = 4 * kKiB;
@@ -73,7 +77,7 @@ void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause
   const HttpRequestHead& head = call.request.head;
   const std::string_view prefix = get_field(head.query, "prefix");
   call.fail({code, fmt::format("{} {}{}{}{}: {}", head.method, options_.origin, encode_path(head.path),
-                               head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
+                               head.query.contains("prefix") ? "?prefix=" : "", encode_path(prefix), cause)});
 }
 
 Task<> RequestRunner::drain_queue() {
@@ -107,10 +111,8 @@ Task<> RequestRunner::run_call(Call& call) {
   const TimePoint deletion_deadline = loop_.get_time() + kDeletionRetryPeriod;
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
-    options_.authorizer.authorize_request(request.head, request.body.get());
-    Task<Result<HttpResponse>> attempt = get_body_size(request) >= kMinLargeUploadBytes
-                                             ? run_large_upload(call, stall_timeout)
-                                             : run_attempt(call, stall_timeout);
+    Task<Result<HttpResponse>> attempt =
+        request.expiry_time ? run_expiring_attempt(call, stall_timeout) : run_signed_attempt(call, stall_timeout);
     const TimePoint start_time = loop_.get_time();
     auto response = co_await attempt;
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
@@ -145,6 +147,41 @@ Task<> RequestRunner::run_call(Call& call) {
       co_return fail_call(call, code, fmt::format("{} (attempt {})", cause, attempt_count));
     }
   }
+}
+
+Task<Result<HttpResponse>> RequestRunner::run_signed_attempt(Call& call, Duration& stall_timeout) {
+  options_.authorizer.authorize_request(call.request.head, call.request.body.get());
+  return get_body_size(call.request) >= kMinLargeUploadBytes ? run_large_upload(call, stall_timeout)
+                                                             : run_attempt(call, stall_timeout);
+}
+
+// The signed expiry follows from the caller's, not from the time of signing, so no pause of the process prolongs it.
+Task<Result<HttpResponse>> RequestRunner::run_expiring_attempt(Call& call, Duration& stall_timeout) {
+  const TimePoint expiry_time = call.request.expiry_time.value_or(kDistantPast);
+  const uint64_t wall_time_ms = loop_.get_wall_time_ms();  // First, so that a pause before `now` shortens the lifetime.
+  const TimePoint now = BootClock::now();
+  if (now + kMinRemainingLifetime > expiry_time)
+    co_return make_error(ErrorCode::kUnavailable, "the request expired before it was sent");
+  const auto store_time = std::chrono::sys_seconds() +
+                          1ms * static_cast<int64_t>(options_.store_clock->estimate_time_ms(wall_time_ms, now));
+  const auto store_expiry_time = std::chrono::floor<std::chrono::seconds>(store_time + (expiry_time - now));
+
+  HttpRequestHead unsigned_head = call.request.head;
+  options_.authorizer.authorize_expiring_request(
+      call.request.head, std::chrono::floor<std::chrono::seconds>(store_time), store_expiry_time);
+  Result<HttpResponse> response = co_await run_attempt(call, stall_timeout);
+  call.request.head = unsigned_head;
+  if (response && reports_expired_request(*response)) {
+    options_.store_clock->record_refusal(to_milliseconds(store_expiry_time.time_since_epoch()), BootClock::now());
+  } else if (response && may_reject_presigning(*response) && BootClock::now() < expiry_time) {
+    // Otherwise a store that accepts signatures only in the Authorization header would fill up.
+    response = co_await run_signed_attempt(call, stall_timeout);
+    call.request.head = std::move(unsigned_head);
+    if (response && response->status < 300 && !std::exchange(has_warned_about_presigning_, true)) {
+      spdlog::warn("the store refused a presigned DELETE; one with an Authorization header stays valid for 15 minutes");
+    }
+  }
+  co_return response;
 }
 
 Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stall_timeout) {
@@ -286,6 +323,10 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
   bytes_written_ += get_body_size(request);
   if (response->status == 503 || response->status == 429) ++throttled_count_;
   if (response->status >= 500) return response;
+  if (!request.head.headers.contains("range") && response->body.size() <= kMaxClockSampleBytes) {
+    if (const auto date_ms = parse_time_header(*response, "date"))
+      options_.store_clock->record_date(*date_ms, BootClock::now());
+  }
   const Duration latency = loop_.get_time() - start_time;
   if (request.is_hedgeable) hedging_.record_latency(latency);
   return response;

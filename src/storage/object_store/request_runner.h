@@ -18,6 +18,7 @@
 #include "storage/object_store/object_store.h"
 #include "storage/object_store/read_failure_tracker.h"
 #include "storage/object_store/request_authorizer.h"
+#include "storage/object_store/store_clock_estimator.h"
 
 namespace fstore {
 
@@ -31,6 +32,7 @@ struct S3Request {
   // A stalled transfer then continues beside its repetition, and the request timeout is longer.
   bool may_reply_slowly = false;
   std::optional<GetRequest> tracked_get;  // For the ReadFailureTracker.
+  std::optional<TimePoint> expiry_time;   // See DeleteRequest.
 };
 
 struct RequestRunnerOptions {
@@ -42,6 +44,7 @@ struct RequestRunnerOptions {
   // Shared by the runners of one client.
   std::shared_ptr<std::atomic<bool>> has_seen_bucket = std::make_shared<std::atomic<bool>>();
   std::shared_ptr<ReadFailureTracker> read_failures = std::make_shared<ReadFailureTracker>();
+  std::shared_ptr<StoreClockEstimator> store_clock = std::make_shared<StoreClockEstimator>();
   ConcurrencyLimit::Options concurrency;
   // Otherwise the limit is fixed. Latency and stalls never lower it, because a slow store needs the concurrency.
   bool is_limited_by_downloads = false;
@@ -109,6 +112,10 @@ class RequestRunner {
   void start_worker();
   Task<> drain_queue();
   Task<> run_call(Call& call);
+  // Signs the request, and runs one attempt of it.
+  Task<Result<HttpResponse>> run_signed_attempt(Call& call, Duration& stall_timeout);
+  // Replaces that for a request with an `expiry_time`.
+  Task<Result<HttpResponse>> run_expiring_attempt(Call& call, Duration& stall_timeout);
   // `stall_timeout` is doubled if the attempt exceeds it. Time with progress does not count towards the call's
   // deadline.
   Task<Result<HttpResponse>> run_attempt(Call& call, Duration& stall_timeout);
@@ -146,6 +153,7 @@ class RequestRunner {
   TimePoint upload_decrease_time_ = kDistantPast;
   TimePoint upload_success_time_ = kDistantPast;
   TimePoint slow_upload_time_ = kDistantPast;
+  bool has_warned_about_presigning_ = false;
   std::deque<std::unique_ptr<Call>> queue_;
   TaskGroup workers_;
 };

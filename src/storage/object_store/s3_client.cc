@@ -72,15 +72,22 @@ class S3Client final : public ObjectStore {
   S3Client(const S3Options& options, const S3Endpoint& endpoint, const HttpClientOptions& http)
       : url_(endpoint.url), credentials_(endpoint.credentials), use_hedging_(options.use_hedging) {
     const auto has_seen_bucket = std::make_shared<std::atomic<bool>>();
-    for (size_t priority = 0; priority < runners_.size(); ++priority) {
+    const auto store_clock = std::make_shared<StoreClockEstimator>();
+    const auto make_shared_options = [&](Priority priority) {
+      RequestRunnerOptions runner_options = make_runner_options(options, endpoint, http, priority);
+      runner_options.has_seen_bucket = has_seen_bucket;
+      runner_options.read_failures = read_failures_;
+      runner_options.store_clock = store_clock;
+      return runner_options;
+    };
+    for (size_t priority = 0; priority < kPriorityLimits.size(); ++priority) {
       while (runners_[priority].size() < kPriorityLimits[priority].thread_count) {
-        RequestRunnerOptions runner_options =
-            make_runner_options(options, endpoint, http, static_cast<Priority>(priority));
-        runner_options.has_seen_bucket = has_seen_bucket;
-        runner_options.read_failures = read_failures_;
-        runners_[priority].emplace_back(std::move(runner_options));
+        runners_[priority].emplace_back(make_shared_options(static_cast<Priority>(priority)));
       }
     }
+    RequestRunnerOptions deletion_options = make_shared_options(Priority::kBackground);
+    deletion_options.thread_name = "s3-delete";
+    runners_.back().emplace_back(std::move(deletion_options));
   }
 
   Future<Result<StoredObject>> get_object(GetRequest request) override {
@@ -147,10 +154,32 @@ class S3Client final : public ObjectStore {
                                        });
   }
 
-  Future<Status> delete_object(std::string key) override {
-    FSTORE_CHECK(!key.empty());  // It would address the bucket.
+  Future<Status> submit_deletion(DeleteRequest request) override {
+    FSTORE_CHECK(!request.key.empty() && request.version_id != "");  // They would address the bucket, or the object.
+    S3Request deletion = make_request("DELETE", get_full_key(request.key));
+    if (request.version_id) deletion.head.query["versionId"] = *request.version_id;
+    deletion.expiry_time = request.expiry_time.value_or(BootClock::now() + kDeletionLifetime);
+    return runners_.back().front().submit_request<void>(std::move(deletion), parse_delete_response);
+  }
+
+  Future<Result<bool>> is_bucket_versioned() override {
+    S3Request get = make_request("GET", "");
+    get.head.query = {{"versioning", ""}};
+    return select_runner(Priority::kBackground).submit_request<bool>(std::move(get), parse_versioning_response);
+  }
+
+  Future<Result<VersionListing>> list_noncurrent_versions(const std::string& prefix,
+                                                          const std::optional<NoncurrentVersion>& marker) override {
+    S3Request list = make_request("GET", "");
+    list.head.query = {{"versions", ""}, {"encoding-type", "url"}, {"prefix", url_.prefix + prefix}};
+    if (marker) list.head.query["key-marker"] = marker->stored_key;
+    if (marker && !marker->version_id.empty()) list.head.query["version-id-marker"] = marker->version_id;
+    list.max_response_size = kMaxListingSize;
+    list.may_reply_slowly = true;
     return select_runner(Priority::kBackground)
-        .submit_request<void>(make_request("DELETE", get_full_key(key)), parse_delete_response);
+        .submit_request<VersionListing>(std::move(list), [this](const HttpResponse& response) {
+          return parse_version_list_response(response, url_.prefix);
+        });
   }
 
   [[nodiscard]] StoreTraffic get_traffic() const override {
@@ -191,7 +220,8 @@ class S3Client final : public ObjectStore {
   std::shared_ptr<CredentialSource> credentials_;
   bool use_hedging_;
   std::shared_ptr<ReadFailureTracker> read_failures_ = std::make_shared<ReadFailureTracker>();
-  std::array<std::deque<RequestRunner>, kPriorityLimits.size()> runners_;
+  // By priority. The last is for deletions, which would expire in a queue behind large transfers.
+  std::array<std::deque<RequestRunner>, kPriorityLimits.size() + 1> runners_;
 };
 
 }  // namespace

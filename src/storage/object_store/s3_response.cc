@@ -62,13 +62,9 @@ Result<std::string> get_etag(const HttpResponse& response) {
   return std::string(etag);
 }
 
-std::optional<uint64_t> parse_time_header(const HttpResponse& response, std::string_view name) {
-  absl::Time time;
-  const std::string value(get_field(response.headers, name));
-  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", value, &time, nullptr) || time <= absl::UnixEpoch())
-    return std::nullopt;
-  return absl::ToUnixMillis(time);
-}
+bool has_encoded_keys(pugi::xml_node listing) { return std::string_view(listing.child_value("EncodingType")) == "url"; }
+
+std::string decode_key(const char* text, bool is_encoded) { return is_encoded ? decode_query_component(text) : text; }
 
 Status check_range(const HttpResponse& response, ByteRange range, bool allows_short_range) {
   if (response.status != 206) {
@@ -92,6 +88,23 @@ Status check_range(const HttpResponse& response, ByteRange range, bool allows_sh
 }
 
 }  // namespace
+
+std::optional<uint64_t> parse_time_header(const HttpResponse& response, std::string_view name) {
+  absl::Time time;
+  const std::string value(get_field(response.headers, name));
+  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", value, &time, nullptr) || time <= absl::UnixEpoch())
+    return std::nullopt;
+  return absl::ToUnixMillis(time);
+}
+
+bool reports_expired_request(const HttpResponse& response) {
+  return response.status == 403 && !rejects_credentials(response) &&
+         parse_error(response).error.message.find("has expired") != std::string::npos;
+}
+
+bool may_reject_presigning(const HttpResponse& response) {
+  return (response.status == 400 || response.status == 403 || response.status == 501) && !rejects_credentials(response);
+}
 
 bool rejects_credentials(const HttpResponse& response) {
   constexpr auto kCodes =
@@ -135,14 +148,14 @@ Result<ObjectListing> parse_list_response(const HttpResponse& response, std::str
   if (!is_parsed || root.empty()) return make_error(ErrorCode::kUnavailable, "HTTP 200 without a ListBucketResult");
 
   ObjectListing listing;
-  const bool is_encoded = std::string_view(root.child_value("EncodingType")) == "url";
+  const bool is_encoded = has_encoded_keys(root);
   for (const pugi::xml_node entry : root.children("Contents")) {
-    const std::string key = is_encoded ? decode_query_component(entry.child_value("Key")) : entry.child_value("Key");
+    const std::string key = decode_key(entry.child_value("Key"), is_encoded);
     const auto size = parse_decimal(entry.child_value("Size"));
     if (!size || !key.starts_with(key_prefix)) {
       return make_error(ErrorCode::kUnavailable, "HTTP 200 with an invalid listing entry for key {:?}", key);
     }
-    listing.objects.push_back({.key = key.substr(key_prefix.size()), .size = *size});
+    listing.objects.push_back({.key = key.substr(key_prefix.size()), .size = *size, .etag = entry.child_value("ETag")});
   }
   if (root.child("IsTruncated").text().as_bool()) {
     const std::string token = root.child_value("NextContinuationToken");
@@ -154,9 +167,50 @@ Result<ObjectListing> parse_list_response(const HttpResponse& response, std::str
 
 Status parse_delete_response(const HttpResponse& response) {
   if (response.status == 200 || response.status == 204) return {};
-  const Error error = parse_error(response).error;
-  if (error.code == ErrorCode::kNotFound) return {};
+  auto [s3_code, error] = parse_error(response);
+  if (error.code == ErrorCode::kNotFound || s3_code == "NoSuchVersion") return {};
+  if (reports_expired_request(response)) error.code = ErrorCode::kUnavailable;
   return tl::unexpected(error);
+}
+
+Result<bool> parse_versioning_response(const HttpResponse& response) {
+  if (response.status != 200) {
+    const auto [s3_code, error] = parse_error(response);
+    if (s3_code == "NotImplemented") return false;
+    return tl::unexpected(error);
+  }
+  pugi::xml_document document;
+  const bool is_parsed = document.load_buffer(response.body.data(), response.body.size());
+  const pugi::xml_node root = document.child("VersioningConfiguration");
+  if (!is_parsed || root.empty())
+    return make_error(ErrorCode::kUnavailable, "HTTP 200 without a VersioningConfiguration");
+  return !std::string_view(root.child_value("Status")).empty();
+}
+
+Result<VersionListing> parse_version_list_response(const HttpResponse& response, std::string_view key_prefix) {
+  if (response.status != 200) return tl::unexpected(parse_error(response).error);
+  pugi::xml_document document;
+  const bool is_parsed = document.load_buffer(response.body.data(), response.body.size());
+  const pugi::xml_node root = document.child("ListVersionsResult");
+  if (!is_parsed || root.empty()) return make_error(ErrorCode::kUnavailable, "HTTP 200 without a ListVersionsResult");
+
+  VersionListing listing;
+  const bool is_encoded = has_encoded_keys(root);
+  for (const pugi::xml_node entry : root.children("Version")) {
+    const std::string key = decode_key(entry.child_value("Key"), is_encoded);
+    const std::string version_id = entry.child_value("VersionId");
+    const std::string_view is_latest = entry.child_value("IsLatest");
+    if (!key.starts_with(key_prefix) || (is_latest != "true" && (is_latest != "false" || version_id.empty()))) {
+      return make_error(ErrorCode::kUnavailable, "HTTP 200 with an invalid version of key {:?}", key);
+    }
+    if (is_latest == "false") listing.versions.push_back({key.substr(key_prefix.size()), version_id});
+  }
+  if (root.child("IsTruncated").text().as_bool()) {
+    const std::string key = decode_key(root.child_value("NextKeyMarker"), is_encoded);
+    if (key.empty()) return make_error(ErrorCode::kInvalidArgument, "HTTP 200 without a NextKeyMarker");
+    listing.next_marker = {key, root.child_value("NextVersionIdMarker")};
+  }
+  return listing;
 }
 
 }  // namespace fstore

@@ -31,7 +31,7 @@ class DeviatingStore final : public ObjectStore {
     for (ObjectSummary& object : listing.objects) object.size += listed_overhead_bytes;
     return make_ready_future<Result<ObjectListing>>(listing);
   }
-  Future<Status> delete_object(std::string key) override { return client.delete_object(key); }
+  Future<Status> submit_deletion(DeleteRequest request) override { return client.submit_deletion(request); }
   [[nodiscard]] StoreTraffic get_traffic() const override { return client.get_traffic(); }
 
   MemoryObjectStore client;

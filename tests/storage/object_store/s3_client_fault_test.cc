@@ -30,6 +30,14 @@ TEST_F(S3ClientFaultTest, RetriesReads) {
   }
 }
 
+// As after a pause of the process between its decision and the signing.
+TEST_F(S3ClientFaultTest, DoesNotSendAnExpiredDeletion) {
+  ASSERT_TRUE(put_object("key", "body"));
+  EXPECT_TRUE(has_error(wait_for_value(client_->submit_deletion({"key", BootClock::now()})), ErrorCode::kUnavailable,
+                        "expired before it was sent"));
+  EXPECT_EQ(get_body("key"), "body");
+}
+
 TEST_F(S3ClientFaultTest, StopsAfterTenAttempts) {
   set_fault_rule(R"({"fault":"status_503"})");
   EXPECT_TRUE(has_error(put_object("key", "body"), ErrorCode::kUnavailable, "HTTP 503 \"SlowDown"));
