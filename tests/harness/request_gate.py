@@ -2,10 +2,13 @@ import threading
 from contextlib import closing, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
 
 from harness.cluster import Cluster
 from harness.ports import LOOPBACK
 from harness.waiting import TIMEOUT_S
+
+EMPTY_PAGE_TOKEN = "after-empty-page"
 
 
 class RequestGate(ThreadingHTTPServer):
@@ -20,6 +23,7 @@ class RequestGate(ThreadingHTTPServer):
         self.damaged_key: str | None = None  # As on MinIO, its GETs end without a reply until a PUT replaces it.
         self.corrupt_key: str | None = None  # Its GETs without a range return a wrong first byte.
         self.max_body_size: int | None = None  # The connection ends after this many bytes of a longer reply.
+        self.has_empty_first_pages = False  # Each listing begins with a page without objects. It breaks signatures.
         self._condition = threading.Condition()
         self._trigger: tuple[str, str] | None = None
         self._is_holding = False
@@ -73,6 +77,14 @@ class GateRequestHandler(BaseHTTPRequestHandler):
         with suppress(OSError):
             super().handle()
 
+    def send_empty_page(self) -> None:
+        token = f"<NextContinuationToken>{EMPTY_PAGE_TOKEN}{self.path.encode().hex()}</NextContinuationToken>"
+        body = f"<ListBucketResult><IsTruncated>true</IsTruncated>{token}</ListBucketResult>".encode()
+        self.send_response_only(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
     def forward_request(self) -> None:
         body_size = int(self.headers.get("Content-Length", 0))
         if len(body := self.rfile.read(body_size)) < body_size:
@@ -81,6 +93,13 @@ class GateRequestHandler(BaseHTTPRequestHandler):
             if self.command == "GET":
                 raise ConnectionResetError
             self.server.damaged_key = None
+        query = parse_qs(urlsplit(self.path).query)
+        if self.server.has_empty_first_pages and "list-type" in query:
+            if "continuation-token" not in query:
+                self.send_empty_page()
+                return
+            if (token := query["continuation-token"][0]).startswith(EMPTY_PAGE_TOKEN):
+                self.path = bytes.fromhex(token.removeprefix(EMPTY_PAGE_TOKEN)).decode()
         self.server.admit_request(self)
         try:
             with closing(HTTPConnection(LOOPBACK, self.server.target_port, timeout=TIMEOUT_S)) as connection:

@@ -6,6 +6,8 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "runtime/base/task_runner.h"
+#include "storage/object_store/listing.h"
 #include "storage/object_store/s3_client.h"
 #include "support/raw_http.h"
 #include "support/temporary_directory.h"
@@ -63,6 +65,10 @@ class PageStoreFixture : public testing::Test {
 
   Result<StoredObject> get_object(std::string key, std::optional<ByteRange> range = std::nullopt) {
     return wait_for_value(client_->get_object({std::move(key), range, Priority::kRead}));
+  }
+
+  Result<std::vector<ObjectSummary>> list_prefix(std::string prefix) {
+    return TaskRunner("listing").run_task(list_objects(*client_, {std::move(prefix)}));
   }
 
   // Returns the error message on failure.

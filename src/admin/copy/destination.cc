@@ -5,6 +5,7 @@
 #include "engine/prewarm/hot_set.h"
 #include "storage/metadata/etag_form.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore::copy {
 namespace {
@@ -211,11 +212,9 @@ Task<Status> Destination::write_claim() {
     co_return make_refusal("holds an unfinished copy of database {:016x}", previous->source_database_id);
   }
   if (!previous && !previous_root_) {
-    const Result<ObjectListing> listing = co_await store_.list_objects("", std::nullopt);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (const ObjectSummary& object : listing->objects) {
-      if (!object.key.empty()) co_return make_refusal("holds other objects, such as '{}'", object.key);
-    }
+    const Result<std::optional<std::string>> key = co_await find_first_key(store_, {});
+    FSTORE_CO_RETURN_IF_ERROR(key);
+    if (*key) co_return make_refusal("holds other objects, such as '{}'", **key);
   }
   if (previous) FSTORE_CO_RETURN_IF_ERROR(check_position(previous->state.position));
   key_namespace_ = choose_key_namespace(previous);
@@ -279,7 +278,7 @@ Task<Status> Destination::list_objects() {
   std::string primary_key;
   unneeded_keys_.clear();
   store_.set_key_namespace({});
-  FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "", [&](ObjectSummary object) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store_, {}, [&](ObjectSummary object) {
     const auto [key_namespace, key] = KeyNamespace::split_key(object.key);
     if (!key.empty() && key != kCopyClaimKey) has_other_objects_ = true;
     if (is_written_by_primary(key)) primary_key = object.key;

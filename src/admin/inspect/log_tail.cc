@@ -39,7 +39,7 @@ class LogReader {
 
   // Keeps only the seals and the tail.
   Task<Status> list_slots() {
-    co_return co_await visit_objects(store_, "log/", [this](const ObjectSummary& object) {
+    co_return co_await visit_objects(store_, {"log/"}, [this](const ObjectSummary& object) {
       const std::optional<LogSlot> slot = parse_log_key(object.key);
       if (slot && (object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot))
         listed_sizes_.emplace(*slot, object.size);

@@ -257,7 +257,7 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
                                            root.get_log_floor() - root.get_oldest_log_slot().sequence));
     }
     for (const std::string& prefix : prefixes)
-      FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, prefix, count_object));
+      FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {prefix}, count_object));
     report = {{"database_id", fmt::format("{:016x}", root.get_public_id(store.get_location()))},
               {"key_namespace", root.key_namespace.id != 0 ? std::to_string(root.key_namespace.id) : "none"},
               {"format_version", fmt::underlying(root.stored_format)},

@@ -52,26 +52,13 @@ Task<Status> classify_failed_delivery(ObjectStore& store, GetRequest request, Er
 
 }  // namespace
 
-Task<Status> visit_objects(ObjectStore& store, std::string prefix, absl::FunctionRef<bool(ObjectSummary)> visit) {
-  std::optional<std::string> continuation_token;
-  do {
-    Result<ObjectListing> listing = co_await store.list_objects(prefix, continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (ObjectSummary& object : listing->objects) {
-      if (!visit(std::move(object))) co_return Status();
-    }
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
-  co_return Status();
-}
-
 Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix) {
   ObjectSizes sizes;
   const auto add_object = [&](ObjectSummary object) {
     sizes.emplace(std::move(object.key), object.size);
     return true;
   };
-  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, std::move(prefix), add_object));
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {std::move(prefix)}, add_object));
   co_return sizes;
 }
 

@@ -10,6 +10,7 @@
 #include "runtime/base/backoff.h"
 #include "storage/format/log_segment.h"
 #include "storage/format/root.h"
+#include "storage/object_store/listing.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::inspect {
@@ -21,8 +22,6 @@ inline constexpr int kMaxRestartCount = 10;
 using ObjectSizes = std::map<std::string, uint64_t>;  // By key.
 using Checker = absl::AnyInvocable<Status(const SharedBytes&)>;
 
-// Passes each object below `prefix` to `visit`, until that returns false.
-Task<Status> visit_objects(ObjectStore& store, std::string prefix, absl::FunctionRef<bool(ObjectSummary)> visit);
 Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix);
 
 // Reads an object and passes it to `check`. After kCorrupt it reads again, since the damage may be in transit.

@@ -6,6 +6,7 @@
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore::inspect {
 namespace {
@@ -124,12 +125,15 @@ Task<Result<Root>> read_root(ObjectStore& store) {
   Result<Root> root = co_await retry_while_corrupt(
       [&] { return read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}); });
   if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
-  const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
-  const auto is_ours = [](const ObjectSummary& object) {
+  bool has_database_object = false;
+  const auto check_object = [&](const ObjectSummary& object) {
     const std::string key = KeyNamespace::split_key(object.key).second;
-    return parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
+    has_database_object = parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
+    return !has_database_object;
   };
-  if (listing && std::ranges::any_of(listing->objects, is_ours)) co_return root;
+  for (const char* prefix : {"checkpoints/", "log/", "packs/"}) {
+    if (co_await visit_objects(store, {prefix}, check_object) && has_database_object) co_return root;
+  }
   co_return make_error(ErrorCode::kInvalidArgument, "--store names no fstore database: it has no object '{}'",
                        kRootKey);
 }

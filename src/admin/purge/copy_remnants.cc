@@ -25,7 +25,7 @@ Task<Result<size_t>> delete_other_namespaces(ObjectStore& store) {
     return true;
   };
   for (const char* prefix : {"packs/", "checkpoints/", "hot-sets/"}) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store, prefix, add_remnant));
+    FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {prefix}, add_remnant));
   }
   // Otherwise, the listing could have the objects of a later database in this prefix.
   const Result<Root> current = co_await inspect::read_root(store);

@@ -58,7 +58,7 @@ class DeletionWaiter {
     }
     FSTORE_CO_RETURN_IF_ERROR(co_await list_old_packs(remainder.keys));
     for (const char* prefix : {"checkpoints/", "log/"}) {
-      FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, prefix, [&](ObjectSummary object) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store_, {prefix}, [&](ObjectSummary object) {
         if (is_old_metadata(object)) remainder.keys.push_back(std::move(object.key));
         return remainder.keys.size() < kMaxKeyCount;
       }));
@@ -82,7 +82,7 @@ class DeletionWaiter {
   Task<Status> list_old_packs(std::vector<std::string>& keys) {
     if (old_packs_ && old_packs_->empty()) co_return Status();
     absl::btree_set<PackId> packs;
-    FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "packs/", [&](const ObjectSummary& object) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store_, {"packs/"}, [&](const ObjectSummary& object) {
       const std::optional<PackId> pack = parse_pack_key(object.key);
       if (pack && !catalog_.packs.contains(*pack) && (!old_packs_ || old_packs_->contains(*pack)) &&
           (!is_import_pack(*pack) || catalog_.is_import_closed(get_pack_import(*pack)))) {

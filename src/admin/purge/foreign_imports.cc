@@ -31,7 +31,7 @@ Result<std::optional<LeaseId>> find_last_stored_import(DatabaseClient& database)
     return true;
   };
   FSTORE_RETURN_IF_ERROR(database.retry_request(
-      [&] { return database.run_task(inspect::visit_objects(database.get_store(), "packs/", visit_pack)); }));
+      [&] { return database.run_task(visit_objects(database.get_store(), {"packs/"}, visit_pack)); }));
   return last_id;
 }
 

@@ -1,5 +1,7 @@
 #include "admin/transfer/staged_import.h"
 
+#include <deque>
+
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -11,9 +13,12 @@
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/import_markers.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore::transfer {
 namespace {
+
+constexpr size_t kMaxConcurrentDeletionCount = 1000;
 
 std::string get_contents_key(LeaseId import) { return get_pack_key(get_first_import_pack(import) + UINT32_MAX); }
 
@@ -72,18 +77,16 @@ Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
   };
   FSTORE_CO_RETURN_IF_ERROR(co_await replay_log(store, *root, root->checkpoint.point, {}, apply_leases));
   if (!catalog->leases.contains(id) || !is_revocable_import(catalog->leases.at(id))) co_return false;
-  std::optional<std::string> continuation_token;
-  do {
-    Result<ObjectListing> listing =
-        co_await store.list_objects(get_pack_key_prefix(get_first_import_pack(id)), continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    std::vector<Future<Status>> deletions;
-    for (const ObjectSummary& object : listing->objects) {
-      if (parse_pack_key(object.key)) deletions.push_back(store.delete_object(object.key));
-    }
-    for (Future<Status>& deletion : deletions) FSTORE_CO_RETURN_IF_ERROR(co_await deletion);
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
+  const auto objects = co_await list_objects(store, {get_pack_key_prefix(get_first_import_pack(id))});
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  std::deque<Future<Status>> deletions;
+  for (const ObjectSummary& object : *objects) {
+    if (parse_pack_key(object.key)) deletions.push_back(store.delete_object(object.key));
+    if (deletions.size() < kMaxConcurrentDeletionCount) continue;
+    FSTORE_CO_RETURN_IF_ERROR(co_await deletions.front());
+    deletions.pop_front();
+  }
+  for (Future<Status>& deletion : deletions) FSTORE_CO_RETURN_IF_ERROR(co_await deletion);
   co_return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include "runtime/base/coverage.h"
 #include "storage/metadata/import_markers.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -222,17 +223,16 @@ Task<> GarbageCollector::find_garbage() {
 // others, each sweep also takes a few pages of the rest.
 Task<Status> GarbageCollector::sweep_log() {
   std::optional<std::string> continuation_token;
-  for (bool has_old_slot = true; has_old_slot;) {
-    if (deletions_.size() >= kMaxQueuedDeletionCount) co_return Status();
-    Result<ObjectListing> listing = co_await store_.list_objects("log/", continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    has_old_slot = std::ranges::any_of(listing->objects, [&](const ObjectSummary& object) {
-      return parse_log_key(object.key) < get_listed_log_end();
-    });
-    for (ObjectSummary& object : listing->objects) collect_listed_object(std::move(object));
-    continuation_token = std::move(listing->continuation_token);
-    if (!continuation_token) co_return Status();
-  }
+  const auto is_queue_full = [this] { return deletions_.size() >= kMaxQueuedDeletionCount; };
+  const auto collect_page = [&](ObjectListing page) {
+    const bool has_old_slot = std::ranges::any_of(
+        page.objects, [&](const ObjectSummary& object) { return parse_log_key(object.key) < get_listed_log_end(); });
+    for (ObjectSummary& object : page.objects) collect_listed_object(std::move(object));
+    continuation_token = std::move(page.continuation_token);
+    return (has_old_slot || page.objects.empty()) && !is_queue_full();
+  };
+  if (!is_queue_full()) FSTORE_CO_RETURN_IF_ERROR(co_await visit_pages(store_, {"log/"}, collect_page));
+  if (!continuation_token || is_queue_full()) co_return Status();
   if (!log_token_) log_token_ = std::move(continuation_token);
   Status status = co_await sweep_pages("log/", log_token_, kMaxPagesPerSweep);
   if (!status && status.error().code != ErrorCode::kUnavailable) log_token_.reset();
@@ -246,13 +246,12 @@ Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
 
 Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std::string>& continuation_token,
                                            size_t max_page_count) {
-  do {
-    Result<ObjectListing> listing = co_await store_.list_objects(prefix, continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (ObjectSummary& object : listing->objects) collect_listed_object(std::move(object));
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token && --max_page_count > 0);
-  co_return Status();
+  const auto collect_page = [&](ObjectListing page) {
+    for (ObjectSummary& object : page.objects) collect_listed_object(std::move(object));
+    continuation_token = std::move(page.continuation_token);
+    return --max_page_count > 0;
+  };
+  co_return co_await visit_pages(store_, {std::move(prefix), continuation_token}, collect_page);
 }
 
 Task<Status> GarbageCollector::confirm_root() {

@@ -13,6 +13,7 @@
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -241,22 +242,27 @@ Task<Status> Node::prepare_takeover() {
   TaskGroup announcement;
   if (follower_ && preparation_status_) announcement.spawn(announce_successor(follower_->get_subscriber()));
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-  Future<Result<ObjectListing>> listing = make_ready_future<Result<ObjectListing>>(ObjectListing());
+  bool checks_listing = false;
   if (!snapshot || get_current_time() - snapshot->freshness.servable.time > options_.failover_timeout) {
     co_await tailer_.catch_up();
   } else if (follower_ && follower_->get_primary_contact().is_connected &&
              get_current_time() - follower_->get_primary_contact().suspension_time > kSuccessorTimeout) {
     // A primary that has suspended its writes must not wait for this.
-    // The stream's proofs need no listing, but the takeover does. That of the unused term is fast on every store.
-    listing = environment_.store.list_page({.prefix = "log/",
-                                            .start_after = get_log_key({roots_.get_newest_root()->term + 1, 0}),
-                                            .priority = Priority::kControl});
+    checks_listing = true;
   }
   if (!follower_) co_return Status();  // It has just loaded the catalog.
   const Promise<Status> promise;
   environment_.checkpoint.post([this, promise] { checkpoint_tasks_.spawn(check_catalog(promise)); });
+  Result<std::optional<std::string>> listed_key;
+  if (checks_listing) {
+    // The stream's proofs need no listing, but the takeover does. That of the unused term is fast on every store.
+    listed_key = co_await find_first_key(environment_.store,
+                                         {.prefix = "log/",
+                                          .start_after = get_log_key({roots_.get_newest_root()->term + 1, 0}),
+                                          .priority = Priority::kControl});
+  }
   Status status = co_await promise.get_future();
-  if (status) status = (co_await listing).map([](const ObjectListing& /*page*/) {});
+  if (status && !listed_key) status = tl::unexpected(listed_key.error());
   preparation_status_ = status;
   if (status) co_return status;
   role_changed_.notify_all();

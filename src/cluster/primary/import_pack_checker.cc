@@ -5,6 +5,7 @@
 #include "runtime/base/coverage.h"
 #include "storage/format/object_keys.h"
 #include "storage/metadata/import_markers.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 
@@ -60,16 +61,14 @@ Task<Status> ImportPackChecker::protect_packs(LeaseId import) {
 Task<Status> ImportPackChecker::find_packs(std::vector<PackUsage> packs) {
   std::map<PackId, uint32_t> missing_sizes;
   for (const PackUsage& usage : packs) missing_sizes.emplace(usage.pack, usage.total_bytes);
-  for (std::optional<std::string> continuation_token; !missing_sizes.empty();) {
-    Result<ObjectListing> listing =
-        co_await store_.list_objects(get_pack_key_prefix(packs.front().pack), continuation_token);
-    if (!listing) co_return make_error(ErrorCode::kUnavailable, "the packs of the import could not be listed");
-    for (const ObjectSummary& object : listing->objects) {
-      const auto missing = missing_sizes.find(parse_pack_key(object.key).value_or(0));
-      if (missing != missing_sizes.end() && object.size >= missing->second) missing_sizes.erase(missing);
-    }
-    continuation_token = std::move(listing->continuation_token);
-    if (!continuation_token) break;
+  const auto remove_listed_pack = [&](const ObjectSummary& object) {
+    const auto missing = missing_sizes.find(parse_pack_key(object.key).value_or(0));
+    if (missing != missing_sizes.end() && object.size >= missing->second) missing_sizes.erase(missing);
+    return !missing_sizes.empty();
+  };
+  if (!packs.empty() &&
+      !co_await visit_objects(store_, {get_pack_key_prefix(packs.front().pack)}, remove_listed_pack)) {
+    co_return make_error(ErrorCode::kUnavailable, "the packs of the import could not be listed");
   }
   if (missing_sizes.empty()) co_return Status();
   co_return make_error(ErrorCode::kNotFound, "{} of the {} packs of import {} are not in the primary's store",

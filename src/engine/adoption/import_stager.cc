@@ -3,6 +3,7 @@
 #include <set>
 
 #include "storage/format/object_keys.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -15,21 +16,18 @@ constexpr int kPauseFactor = 4;
 // listing of an open import counts. The last packs become known with the commit.
 Task<Status> stage_import(LeaseId import, LeaseGetter& get_leases, ObjectStore& store, DiskCache& disk) {
   const std::string prefix = get_pack_key_prefix(get_first_import_pack(import));
-  std::optional<std::string> continuation_token;
-  do {
-    Result<ObjectListing> listing = co_await store.list_objects(prefix, continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
+  const auto stage_page = [&](const ObjectListing& page) {
     const std::shared_ptr<const Leases> leases = get_leases();
-    if (!leases->contains(import) || leases->at(import).state != Lease::State::kImporting) break;
+    if (!leases->contains(import) || leases->at(import).state != Lease::State::kImporting) return false;
     std::vector<PackUsage> packs;
-    for (const ObjectSummary& object : listing->objects) {
+    for (const ObjectSummary& object : page.objects) {
       const std::optional<PackId> pack = parse_pack_key(object.key);
       if (pack && object.size <= UINT32_MAX) packs.push_back({*pack, static_cast<uint32_t>(object.size)});
     }
     disk.stage_packs(std::move(packs));
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
-  co_return Status();
+    return true;
+  };
+  co_return co_await visit_pages(store, {prefix}, stage_page);
 }
 
 // Newest first.

@@ -5,16 +5,17 @@
 #include <algorithm>
 
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kAbandonmentTimeout = 1h;
 
-Task<Result<ObjectListing>> list_hot_sets(ObjectStore& store) {
-  Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
-  if (listing) std::erase_if(listing->objects, [](const ObjectSummary& object) { return !is_hot_set_key(object.key); });
-  co_return listing;
+Task<Result<std::vector<ObjectSummary>>> list_hot_sets(ObjectStore& store) {
+  Result<std::vector<ObjectSummary>> objects = co_await list_objects(store, {std::string(kHotSetKeyPrefix)});
+  if (objects) std::erase_if(*objects, [](const ObjectSummary& object) { return !is_hot_set_key(object.key); });
+  co_return objects;
 }
 
 Task<Result<HotSet>> read_without_nonce(ObjectStore& store, std::string key) {
@@ -24,10 +25,10 @@ Task<Result<HotSet>> read_without_nonce(ObjectStore& store, std::string key) {
 }
 
 Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
-  const Result<ObjectListing> listing = co_await list_hot_sets(store);
+  const Result<std::vector<ObjectSummary>> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
-  if (listing->objects.empty()) co_return HotSet();
-  co_return co_await read_without_nonce(store, std::ranges::max(listing->objects, {}, &ObjectSummary::size).key);
+  if (listing->empty()) co_return HotSet();
+  co_return co_await read_without_nonce(store, std::ranges::max(*listing, {}, &ObjectSummary::size).key);
 }
 
 }  // namespace
@@ -55,11 +56,11 @@ Task<Result<std::string>> read_hot_set_etag(ObjectStore& store, std::string key)
 }
 
 Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store) {
-  Result<ObjectListing> listing = co_await list_hot_sets(store);
+  Result<std::vector<ObjectSummary>> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
-  listing->objects.push_back({std::string(kHotSetKey)});
+  listing->push_back({std::string(kHotSetKey)});
   EtagsByKey etags;
-  for (const ObjectSummary& summary : listing->objects) {
+  for (const ObjectSummary& summary : *listing) {
     const Result<std::string> etag = co_await read_hot_set_etag(store, summary.key);
     if (has_error_code(etag, ErrorCode::kNotFound)) continue;
     FSTORE_CO_RETURN_IF_ERROR(etag);

@@ -6,6 +6,7 @@
 
 #include "runtime/base/backoff.h"
 #include "storage/metadata/root_backup.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -20,18 +21,16 @@ constexpr Duration kEmptyListingSpacing = 10ms;
 // Called after the root was found missing. Succeeds if the caller should read the root again at once.
 Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root,
                                int& empty_listing_count) {
-  const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
-  FSTORE_CO_RETURN_IF_ERROR(listing);
-  // Consoles represent an empty directory as an empty object named like the prefix.
-  const auto object = std::ranges::find_if(listing->objects, [](const auto& summary) { return !summary.key.empty(); });
-  if (object != listing->objects.end()) {
+  const Result<std::optional<std::string>> first_key = co_await find_first_key(store, {});
+  FSTORE_CO_RETURN_IF_ERROR(first_key);
+  if (*first_key) {
     empty_listing_count = 0;
     // The root is created first and never deleted, so it exists by now if fstore wrote the object.
     const Result<StoredRoot> root = co_await roots.read_root();
     if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'",
-                         object->key, kRootKey);
+                         **first_key, kRootKey);
   }
   if (!new_root) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
   if (++empty_listing_count < kMinEmptyListingCount) {

@@ -3,6 +3,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -44,17 +45,14 @@ void add_pack_if_held(const ReleasedPack& released, const Root& root, const Cata
 
 Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog) {
   HeldPacks packs;
-  std::optional<std::string> continuation_token;
-  do {
-    Result<ObjectListing> listing = co_await store.list_objects("packs/", continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (const ObjectSummary& object : listing->objects) {
-      const std::optional<PackId> pack = parse_pack_key(object.key);
-      if (!pack || (is_import_pack(*pack) && !catalog.is_import_closed(get_pack_import(*pack)))) continue;
+  const auto add_object = [&](const ObjectSummary& object) {
+    const std::optional<PackId> pack = parse_pack_key(object.key);
+    if (pack && (!is_import_pack(*pack) || catalog.is_import_closed(get_pack_import(*pack)))) {
       add_pack_if_held({*pack, static_cast<uint32_t>(object.size), root.checkpoint.id}, root, catalog, packs);
     }
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
+    return true;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {"packs/"}, add_object));
   co_await find_release_checkpoints(store, root, packs);
   co_return packs;
 }

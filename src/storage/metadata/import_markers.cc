@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "storage/format/object_keys.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -42,18 +43,14 @@ std::optional<Marker> parse_marker_key(std::string_view key) {
 // `counts_open_marker` the open marker.
 Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import, Term last_ignored_term,
                                       bool counts_open_marker) {
-  std::optional<std::string> continuation_token;
-  do {
-    Result<ObjectListing> listing = co_await store.list_objects(get_marker_directory(import), continuation_token);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    const auto is_marker = [&](const ObjectSummary& object) {
-      const std::optional<Marker> marker = parse_marker_key(object.key);
-      return marker && (marker->commit_term ? *marker->commit_term > last_ignored_term : counts_open_marker);
-    };
-    if (std::ranges::any_of(listing->objects, is_marker)) co_return true;
-    continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
-  co_return false;
+  bool is_listed = false;
+  const auto check_object = [&](const ObjectSummary& object) {
+    const std::optional<Marker> marker = parse_marker_key(object.key);
+    is_listed = marker && (marker->commit_term ? *marker->commit_term > last_ignored_term : counts_open_marker);
+    return !is_listed;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {get_marker_directory(import)}, check_object));
+  co_return is_listed;
 }
 
 }  // namespace
@@ -79,10 +76,9 @@ Task<Result<bool>> has_commit_marker(ObjectStore& store, LeaseId import) {
 
 Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term) {
   // A pack proves that the open marker has been written, and so will not appear after its deletion.
-  const Result<ObjectListing> packs =
-      co_await store.list_objects(get_pack_key_prefix(get_first_import_pack(import)), std::nullopt);
-  FSTORE_CO_RETURN_IF_ERROR(packs);
-  if (packs->objects.empty()) co_return false;
+  const auto pack_key = co_await find_first_key(store, {get_pack_key_prefix(get_first_import_pack(import))});
+  FSTORE_CO_RETURN_IF_ERROR(pack_key);
+  if (!*pack_key) co_return false;
   FSTORE_CO_RETURN_IF_ERROR(co_await store.delete_object(get_open_marker_key(import)));
   co_return co_await is_import_revoked(store, import, last_ignored_term);
 }

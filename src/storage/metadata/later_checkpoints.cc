@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "storage/format/object_keys.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -56,21 +57,18 @@ Task<Result<std::optional<Manifest>>> read_last_intact_manifest(ObjectStore& sto
 Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
   ListRequest request{.prefix = "log/", .priority = Priority::kControl};
   if (slot.sequence > 0) request.start_after = get_log_key({slot.term, slot.sequence - 1});
-  for (bool is_complete = false; slot.sequence < end.sequence; is_complete = !request.continuation_token) {
-    if (is_complete) co_return slot;
-    Result<ObjectListing> listing = co_await store.list_page(request);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (const ObjectSummary& object : listing->objects) {
-      const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
-      // A running primary's log can grow faster than it is listed.
-      if (listed_slot >= end && slot.sequence < end.sequence) co_return slot;
-      if (!listed_slot || *listed_slot < slot || listed_slot->sequence != slot.sequence) continue;
+  const auto advance_slot = [&](const ObjectSummary& object) {
+    const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
+    // A running primary's log can grow faster than it is listed.
+    if (listed_slot >= end) return false;
+    if (listed_slot >= slot && listed_slot->sequence == slot.sequence) {
       slot = object.size == kEnvelopeBytes ? LogSlot{listed_slot->term + 1, slot.sequence}
                                            : LogSlot{listed_slot->term, slot.sequence + 1};
     }
-    request.continuation_token = std::move(listing->continuation_token);
-  }
-  co_return std::nullopt;
+    return slot.sequence < end.sequence;
+  };
+  if (slot.sequence < end.sequence) FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, request, advance_slot));
+  co_return slot.sequence < end.sequence ? std::optional(slot) : std::nullopt;
 }
 
 // Returns the key of a missing object that `root` needs, and that the publication of `manifest` would have released.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/format/object_keys.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -96,10 +97,10 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
   ListRequest request{.prefix = "log/",
                       .start_after = get_preceding_key({slot.term, slot.sequence - earlier_count}),
                       .priority = Priority::kControl};
-  do {
-    Result<ObjectListing> page = co_await store.list_page(request);
-    FSTORE_CO_RETURN_IF_ERROR(page);
-    for (const ObjectSummary& object : page->objects) {
+  Status status;
+  bool has_next_page = false;
+  const auto add_page = [&](const ObjectListing& page) {
+    for (const ObjectSummary& object : page.objects) {
       const std::optional<LogSlot> other = parse_log_key(object.key);
       if (!other || other->term < slot.term || other->sequence < min_sequence) continue;
       const bool is_seal = object.size == kEnvelopeBytes;
@@ -107,17 +108,21 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
         listing.in_flight_counts_.emplace(*other, is_seal ? 0 : kUnknownInFlightCount);
         if (is_seal) listing.seals_.insert(*other);
       } else if (other->term <= listing.root_term_ && (other->term > slot.term || is_seal)) {
-        co_return make_divergence_error(slot, *other);
+        status = make_divergence_error(slot, *other);
+        return false;
       }
     }
-    request.continuation_token = std::move(page->continuation_token);
-  } while (request.continuation_token && listing.in_flight_counts_.size() < kMaxListedCount);
+    has_next_page = page.continuation_token.has_value();
+    return listing.in_flight_counts_.size() < kMaxListedCount;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_pages(store, std::move(request), add_page));
+  FSTORE_CO_RETURN_IF_ERROR(status);
 
   const Term last_term = listing.in_flight_counts_.empty() ? 0 : listing.in_flight_counts_.rbegin()->first.term;
-  if (!request.continuation_token && store.get_key_namespace().id == 0)
+  if (!has_next_page && store.get_key_namespace().id == 0)
     co_await listing.remove_foreign_proofs(store, database_id, slot);
   const LogSlot free_slot = listing.find_free_slot(slot);
-  listing.is_truncated_ = request.continuation_token && last_term <= std::max(listing.root_term_, free_slot.term);
+  listing.is_truncated_ = has_next_page && last_term <= std::max(listing.root_term_, free_slot.term);
   if (has_in_flight_counts && !listing.is_truncated_) {
     FSTORE_CO_RETURN_IF_ERROR(co_await listing.read_in_flight_count(store, database_id, free_slot));
   }

@@ -7,6 +7,7 @@
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -28,9 +29,9 @@ bool is_backup_newer(const Root& backup, const Root& root) {
 Task<Result<Term>> find_empty_term(ObjectStore& store, Term term) {
   while (true) {
     const std::string key = get_log_key({++term, 0});
-    const Result<ObjectListing> listing = co_await store.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    if (listing->objects.empty() && !listing->continuation_token) co_return term;
+    const auto first_key = co_await find_first_key(store, {key.substr(0, key.rfind('/') + 1)});
+    FSTORE_CO_RETURN_IF_ERROR(first_key);
+    if (!*first_key) co_return term;
   }
 }
 

@@ -11,6 +11,7 @@
 #include "storage/format/log_segment.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -119,8 +120,8 @@ Task<bool> RootTracker::is_next_term_empty(Term term) {
   // A term that has started has a segment, a seal or a checkpoint.
   const std::array keys = {get_log_key({term + 1, 0}), get_manifest_key({term + 1, 0})};
   for (const std::string& key : keys) {
-    const Result<ObjectListing> listing = co_await store_.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
-    if (!listing || !listing->objects.empty() || listing->continuation_token) co_return false;
+    const auto first_key = co_await find_first_key(store_, {key.substr(0, key.rfind('/') + 1)});
+    if (!first_key || *first_key) co_return false;
   }
   co_return true;
 }

@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -37,7 +38,8 @@ class Trial {
 
     const Result<Winners> creators = co_await write_concurrently(std::nullopt);
     FSTORE_CO_RETURN_IF_ERROR(creators);
-    Future<Result<ObjectListing>> listing = store_.list_objects(key_.substr(0, key_.rfind('/') + 1), std::nullopt);
+    TaskGroup listing;
+    listing.spawn(check_listed_size());
     FSTORE_CO_RETURN_IF_ERROR(co_await check_winners(*creators, std::nullopt));
 
     EtagForm form = EtagForm::kAsReturned;
@@ -50,7 +52,7 @@ class Trial {
     FSTORE_CO_RETURN_IF_ERROR(replacers);
     FSTORE_CO_RETURN_IF_ERROR(co_await check_winners(*replacers, format_etag(creators->front(), form)));
     // A failed or incomplete listing only delays garbage collection.
-    if (listing.is_ready()) FSTORE_CO_RETURN_IF_ERROR(check_listed_size(listing.take_value()));
+    FSTORE_CO_RETURN_IF_ERROR(listing_status_);
     co_return form;
   }
 
@@ -124,12 +126,15 @@ class Trial {
   }
 
   // The garbage collector recognizes the seals, which it must keep, by their size.
-  [[nodiscard]] Status check_listed_size(const Result<ObjectListing>& listing) const {
-    if (!listing) return {};
-    const auto object = std::ranges::find(listing->objects, key_, &ObjectSummary::key);
-    if (object == listing->objects.end() || object->size == make_body().size()) return {};
-    return make_violation(
-        fmt::format("it lists an object of {} bytes with {} bytes", make_body().size(), object->size));
+  Task<> check_listed_size() {
+    const auto check_object = [this](const ObjectSummary& object) {
+      if (object.key == key_ && object.size != make_body().size()) {
+        listing_status_ = make_violation(
+            fmt::format("it lists an object of {} bytes with {} bytes", make_body().size(), object.size));
+      }
+      return object.key != key_;
+    };
+    std::ignore = co_await visit_objects(store_, {key_.substr(0, key_.rfind('/') + 1)}, check_object);
   }
 
   static std::string_view get_header_name(const std::optional<std::string>& etag) {
@@ -139,6 +144,7 @@ class Trial {
   ObjectStore& store_;
   std::string key_;
   bool waits_for_replies_;
+  Status listing_status_;
   size_t write_count_ = 0;
   bool has_missed_object_ = false;
 };

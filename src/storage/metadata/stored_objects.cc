@@ -6,6 +6,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -49,15 +50,8 @@ Task<bool> is_damage_stored(ObjectStore& store, std::string key, bool (*is_intac
 }
 
 Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key) {
-  std::vector<ObjectSummary> objects;
-  ListRequest request{.prefix = std::move(prefix), .start_after = std::move(key), .priority = Priority::kControl};
-  do {
-    Result<ObjectListing> listing = co_await store.list_page(request);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    std::ranges::move(listing->objects, std::back_inserter(objects));
-    request.continuation_token = std::move(listing->continuation_token);
-  } while (request.continuation_token);
-  co_return objects;
+  return list_objects(store,
+                      {.prefix = std::move(prefix), .start_after = std::move(key), .priority = Priority::kControl});
 }
 
 Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, std::vector<std::string> keys) {

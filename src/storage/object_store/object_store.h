@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <optional>
@@ -12,6 +14,7 @@
 #include "runtime/base/mutex.h"
 #include "runtime/base/request_context.h"
 #include "runtime/base/result.h"
+#include "runtime/base/task.h"
 #include "runtime/metrics/duration_histogram.h"
 #include "storage/object_store/key_namespace.h"
 
@@ -134,11 +137,6 @@ class ObjectStore {
   virtual Future<Result<StoredObject>> get_object(GetRequest request) = 0;
   // Returns the new ETag.
   virtual Future<Result<std::string>> put_object(PutRequest request) = 0;
-  // The order within a page is unspecified. Later pages have greater keys.
-  virtual Future<Result<ObjectListing>> list_page(ListRequest request) = 0;
-  Future<Result<ObjectListing>> list_objects(std::string prefix, std::optional<std::string> continuation_token) {
-    return list_page({std::move(prefix), std::move(continuation_token)});
-  }
   // Succeeds if the object does not exist.
   virtual Future<Status> submit_deletion(DeleteRequest request) = 0;
   Future<Status> delete_object(std::string key) { return submit_deletion({std::move(key)}); }
@@ -169,6 +167,11 @@ class ObjectStore {
   [[nodiscard]] uint64_t get_max_clock_time_ms(TimePoint time) const;
 
  private:
+  friend Task<Status> visit_pages(ObjectStore& store, ListRequest request,
+                                  absl::FunctionRef<bool(ObjectListing)> visit);
+  // The order within a page is unspecified. Later pages have greater keys.
+  virtual Future<Result<ObjectListing>> list_page(ListRequest request) = 0;
+
   mutable Mutex binding_mutex_;
   std::optional<uint64_t> database_id_ ABSL_GUARDED_BY(binding_mutex_);
   std::atomic<uint64_t> key_namespace_id_ = 0;

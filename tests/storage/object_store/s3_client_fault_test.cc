@@ -25,7 +25,7 @@ TEST_F(S3ClientFaultTest, RetriesReads) {
     EXPECT_TRUE(get_body("key") == body) << fault;
     EXPECT_EQ(get_injected_count(), 2);
     set_fault_rule(rule);
-    EXPECT_EQ(wait_for_value(client_->list_objects("", std::nullopt)).value().objects.size(), 1) << fault;
+    EXPECT_EQ(list_prefix("").value().size(), 1) << fault;
     EXPECT_EQ(get_injected_count(), 2);
   }
 }

@@ -19,7 +19,7 @@ std::string make_random_bytes(size_t size) {
 
 TEST_F(S3ClientTest, SeesAnUnusedBucketAsEmpty) {
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kNotFound, "/bucket/prefix/key: HTTP 404 \"NoSuchKey"));
-  EXPECT_TRUE(wait_for_value(client_->list_objects("", std::nullopt)).value().objects.empty());
+  EXPECT_TRUE(list_prefix("").value().empty());
   EXPECT_TRUE(wait_for_value(client_->delete_object("key")));
 }
 
@@ -84,16 +84,13 @@ TEST_F(S3ClientTest, ListsSeveralPagesUnderOnePrefix) {
   for (const auto& put : puts) ASSERT_TRUE(wait_for_value(put));
   ASSERT_TRUE(put_object("logs", "other"));
 
-  const ObjectListing first = wait_for_value(client_->list_objects("log/", std::nullopt)).value();
-  ASSERT_EQ(first.objects.size(), 1000);
-  const ObjectListing second = wait_for_value(client_->list_objects("log/", first.continuation_token)).value();
-  ASSERT_EQ(second.objects.size(), 50);
-  EXPECT_EQ(second.continuation_token, std::nullopt);
-  EXPECT_EQ(second.objects[0].size, 3);
+  const uint64_t request_count = client_->get_traffic().request_count;
+  const std::vector<ObjectSummary> objects = list_prefix("log/").value();
+  EXPECT_EQ(client_->get_traffic().request_count - request_count, 2);
+  ASSERT_EQ(objects.size(), 1050);
+  EXPECT_EQ(objects.back().size, 3);
   std::set<std::string> listed;
-  for (const ObjectListing* page : {&first, &second}) {
-    for (const ObjectSummary& object : page->objects) listed.insert(object.key);
-  }
+  for (const ObjectSummary& object : objects) listed.insert(object.key);
   EXPECT_EQ(listed, expected);
 }
 
@@ -112,7 +109,7 @@ TEST_F(S3ClientTest, SignsRequests) {
   reopen_client();
   ASSERT_TRUE(put_object("a b/=+", "123", true));
   EXPECT_EQ(get_body("a b/=+", ByteRange{1, 2}), "23");
-  EXPECT_EQ(wait_for_value(client_->list_objects("a b/", std::nullopt)).value().objects.size(), 1);
+  EXPECT_EQ(list_prefix("a b/").value().size(), 1);
   EXPECT_TRUE(wait_for_value(client_->delete_object("a b/=+")));
 }
 

@@ -82,10 +82,9 @@ TEST_P(StoreContractTest, DamagedObjectIsUnavailableAndNotAbsent) {
 TEST_P(StoreContractTest, BucketThatDisappearsIsUnavailableAndNotEmpty) {
   ASSERT_TRUE(put_object("key", "body"));
   remove_bucket();
-  const auto listing = client_->list_objects("", std::nullopt);
   const auto deletion = client_->delete_object("key");
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kUnavailable));
-  EXPECT_TRUE(has_error(wait_for_value(listing), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(list_prefix(""), ErrorCode::kUnavailable));
   EXPECT_TRUE(has_error(wait_for_value(deletion), ErrorCode::kUnavailable));
 }
 
