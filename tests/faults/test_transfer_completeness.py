@@ -110,12 +110,15 @@ def test_replace_stages_a_pipe_without_committing_it(cluster, path):
     assert read_tables(client) == {b"t": {b"new": b"1"}}
 
 
-@pytest.mark.xfail(reason="the end of a pipe carries no exit status", strict=False)
-def test_the_partial_output_of_a_failed_producer_is_not_committed(cluster):
+@pytest.mark.parametrize("template", ['({}) | "$@"', '"$@" <({})'])
+def test_the_partial_output_of_a_failed_producer_is_not_committed(cluster, template):
     client = cluster.start_primary().connect()
-    script = '(echo key,value; echo first,1; exit 1) | "$@"'
-    run_program("sh", "-c", script, "sh", *format_command(cluster, "import", table="t"))
+    script = template.format("echo key,value; echo first,1; exit 1")
+    result = run_program("bash", "-c", script, "bash", *format_command(cluster, "import", table="t"))
     assert read_tables(client) == {}
+    assert (result.returncode, "pass --commit 1. " in result.stderr) == (1, True), result.stderr
+    run_successfully(cluster, "import", commit=1)
+    assert read_tables(client) == {b"t": {b"first": b"1"}}
 
 
 def test_replace_commits_a_file_on_standard_input(cluster, tmp_path, start_redirected):

@@ -143,7 +143,8 @@ def test_documented_policies_suffice(cluster, aws, environment, tmp_path, pytest
     writer_policy, reader_policy = list_code_blocks(pytestconfig.rootpath / "docs/stores.md")
     use_policy(writer_policy)
     cluster.start_primary(store=URL)
-    assert run_command(cluster, "import", store=URL, table="table", standard_input="key,value\na,b\n").returncode == 0
+    (tmp_path / "input.csv").write_text("key,value\na,b\n")
+    assert run_command(cluster, "import", tmp_path / "input.csv", store=URL, table="table").returncode == 0
     use_policy(reader_policy)
     follower = cluster.start_follower(store=URL, cache_dir=tmp_path / "cache", disk_cache="64MiB")
     follower.wait_for_info(warm=1)

@@ -174,9 +174,25 @@ def test_a_resumed_import_repeats_the_refusal(import_text, tmp_path):
         assert (result.returncode, "--format postgres-csv" in result.stderr) == (1, True), result.stderr
 
 
-@pytest.mark.xfail(reason="the file is byte for byte an ordinary CSV file with an empty cell", strict=True)
-def test_null_in_a_postgres_file_without_empty_strings_does_not_become_one(import_text, writer, name):
-    assert import_text("sku,note\nA,\n").returncode == 1 or read_json_rows(writer, name) == {"A": {"note": None}}
+@pytest.mark.parametrize(
+    ("arguments", "expected_note", "warning_count"),
+    [((), "", 1), (("--format", "csv"), "", 0), (POSTGRES_CSV, None, 0)],
+)
+def test_a_cell_that_may_be_null_gets_one_warning(import_text, writer, name, arguments, expected_note, warning_count):
+    result = import_text("sku,note\nA,x\nB,\nC,\n", *arguments)
+    assert (result.returncode, result.stderr.count("--format postgres-csv")) == (0, warning_count), result.stderr
+    assert result.stderr.count('input line 3: the column "note" has an empty cell') == warning_count
+    assert read_json_rows(writer, name) == {
+        "A": {"note": "x"},
+        "B": {"note": expected_note},
+        "C": {"note": expected_note},
+    }
+
+
+@pytest.mark.parametrize("text", ['sku,note\nA,""\n', "sku,note,\nA,x,\n,,\n", "sku,,note\nA,,x\n"])
+def test_quoted_empty_cells_and_padding_get_no_warning(import_text, text):
+    result = import_text(text)
+    assert (result.returncode, "postgres" in result.stderr) == (0, False), result.stderr
 
 
 def test_the_memory_of_an_export_does_not_grow_as_the_rows_shrink(cluster, tmp_path):

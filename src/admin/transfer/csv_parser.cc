@@ -79,10 +79,11 @@ class CsvParser final : public RecordParser {
     return text.size();
   }
 
-  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record) const override {
+  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record,
+                       WarningHandler handle_warning) const override {
     return format_ == FileFormat::kPostgresText
-               ? parse_rows(PostgresTextReader(header_.dialect.separator, text), line, handle_record)
-               : parse_rows(CsvReader(header_.dialect, text), line, handle_record);
+               ? parse_rows(PostgresTextReader(header_.dialect.separator, text), line, handle_record, handle_warning)
+               : parse_rows(CsvReader(header_.dialect, text), line, handle_record, handle_warning);
   }
 
  private:
@@ -92,7 +93,7 @@ class CsvParser final : public RecordParser {
     return !format_ && (header_.dialect.separator == '\t' || has_one_column());
   }
 
-  Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record) const {
+  Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record, WarningHandler handle_warning) const {
     RecordAssembler assembler(mapping_, format_.value_or(FileFormat::kCsv));
     uint64_t empty_cell_line = 0;
     for (const uint64_t first_line = line; !reader.get_remaining_text().empty();) {
@@ -107,10 +108,22 @@ class CsvParser final : public RecordParser {
       if (!format_ && std::ranges::any_of(*cells, &std::string::empty)) empty_cell_line = line;
       FSTORE_RETURN_IF_ERROR(add_cells(reader, *cells, assembler));
       FSTORE_RETURN_IF_ERROR(assembler.finish_record().and_then(handle_record));
+      if (empty_cell_line == line) report_possible_null(reader, handle_warning);
     }
     if (empty_cell_line == 0) return {};
     line = empty_cell_line;
     return check_empty_forms_agree();
+  }
+
+  // A spreadsheet's empty cell and PostgreSQL's NULL are the same bytes, so this is no error. It warns once per file.
+  void report_possible_null(const auto& reader, WarningHandler handle_warning) const {
+    for (size_t index = 0; index < columns_.size() && reports_possible_null_; ++index) {
+      if (columns_[index].name.empty() || !reader.is_null(index) || !reports_possible_null_.exchange(false)) continue;
+      handle_warning(fmt::format(
+          "the column {} has an empty cell without quotes, and all such cells are imported as empty strings; "
+          "pass --format postgres-csv if they are NULL, or --format csv to omit this warning",
+          quote_for_message(columns_[index].name)));
+    }
   }
 
   // With one column, COPY writes a row as an empty line.
@@ -200,6 +213,9 @@ class CsvParser final : public RecordParser {
   std::string_view key_name_ = mapping_.get_field_name(kKeyField);
   std::vector<Column> columns_;
   mutable std::vector<std::atomic<uint8_t>> empty_forms_;  // By column: a bit for each form of empty cell that it had.
+  // An export, which has the column `encoding`, contains no NULL.
+  mutable std::atomic<bool> reports_possible_null_ =
+      !format_ && std::ranges::count(columns_, std::optional<Field>(kEncodingField), &Column::field) == 0;
 };
 
 }  // namespace

@@ -59,10 +59,9 @@ class Importer {
     if (const std::optional<std::string_view> stream = find_unconfirmed_stream(); summary && stream) {
       return make_error(
           ErrorCode::kPreconditionFailed,
-          "--replace does not commit {}, which is not a regular file and also ends if its producer fails. "
-          "Its {} rows are staged; if they are complete, pass --commit {} --replace. In a script, use --stage and then "
-          "--commit",
-          *stream, summary->row_count, summary->import);
+          "nothing is committed, because {} is not a regular file and also ends if its producer fails. "
+          "{} rows are staged; if they are complete, pass --commit {}{}. In a script, use --stage and then --commit",
+          *stream, summary->row_count, summary->import, replaces_tables() ? " --replace" : "");
     }
     Status status = summary.and_then(report_summary);
     if (status) {
@@ -81,9 +80,9 @@ class Importer {
     return options_.existing_tables == ExistingTables::kReplace && !options_.is_staged;
   }
 
-  // Only the caller knows whether the producer of a stream succeeded, so it has to commit a replacement itself.
+  // Only the caller knows whether the producer of a stream succeeded, so it has to request the commit itself.
   [[nodiscard]] std::optional<std::string_view> find_unconfirmed_stream() const {
-    return replaces_tables() && lease_ ? input_attributes_.find_stream() : std::nullopt;
+    return !options_.is_staged && lease_ ? input_attributes_.find_stream() : std::nullopt;
   }
 
   [[nodiscard]] tl::unexpected<Error> make_repeated_commit_error(const LeaseStatus& status) const {

@@ -175,16 +175,19 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
                    absl::FunctionRef<Status(const Record&, Origin)> handle_record) {
   uint64_t line = chunk.origin.line;
   const auto get_origin = [&] { return Origin{line, chunk.origin.file_index}; };
+  const auto log_warning = [&](std::string_view message) {
+    spdlog::warn("{}: {}", describe_origin(options, get_origin()), message);
+  };
   const auto check_and_handle_record = [&](const Record& record) {
     if (options.mapping.table && !options.mapping.key_columns.empty() && is_total_label(record.key)) {
-      spdlog::warn("{}: the key {} looks like a sum below the rows, but is imported",
-                   describe_origin(options, get_origin()), quote_for_message(record.key));
+      log_warning(
+          fmt::format("the key {} looks like a sum below the rows, but is imported", quote_for_message(record.key)));
     }
     return handle_record(record, get_origin());
   };
   Status status = check_export_is_complete(chunk.text).and_then([&] { return check_utf8(chunk.text); });
   if (status) {
-    status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record);
+    status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record, log_warning);
   } else {
     line += count_byte(chunk.text.substr(0, find_invalid_utf8(chunk.text)), chunk.parser->get_line_end());
   }

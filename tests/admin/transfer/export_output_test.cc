@@ -24,7 +24,9 @@ Result<size_t> parse_text(FileFormat format, std::string_view text) {
     ++count;
     return Status();
   };
-  return (*parser)->parse_records(text, line, count_record).map([&] { return count; });
+  return (*parser)
+      ->parse_records(text, line, count_record, [](std::string_view message) { ADD_FAILURE() << message; })
+      .map([&] { return count; });
 }
 
 TEST(ExportOutputTest, AnUnfinishedStreamNeverParses) {
