@@ -174,7 +174,7 @@ class Restorer(HistoryOperator):
         request = Request([("RESTORE", tuple(export.result))], past_state=PastState(state.time, export.position))
         for probability in (0.4, 0):
             restore = self._begin_operation(request, prefix)
-            self._run_tool(restore, "restore", probability, prefix=prefix.decode(), replace=True)
+            self._run_tool(restore, "restore", probability, prefix=prefix.decode(), replace=True, multiple_tenants=True)
             if match := re.search(r"from position \d+ at position (\d+)", restore.result):
                 restore.code, restore.position = "OK", int(match[1])
             elif restore.code == "OK":  # It reports only an upper bound of its position.

@@ -125,7 +125,7 @@ def test_restore_spares_the_recreated_database(cluster, tmp_path):
     gate = start_request_gate(cluster)
     gate.hold_from("PUT", IMPORTED_PACK_PREFIX)
     options = {"store": format_store_url(gate.port), "prefix": "old", "position": position, "replace": True}
-    restore = start_command(cluster, "restore", **options)
+    restore = start_command(cluster, "restore", multiple_tenants=True, **options)
     gate.wait_until_holding()
     old_primary.kill()
 

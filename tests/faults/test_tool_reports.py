@@ -94,8 +94,8 @@ def test_a_restore_into_an_empty_prefix_can_be_undone(cluster):
     run_successfully(cluster, "inspect", verify=True)
 
 
-@pytest.mark.parametrize("prefix", ["", "acme:"])
-def test_a_tenant_at_its_stored_bytes_limit_does_not_block_a_restore(cluster, tmp_path, prefix):
+@pytest.mark.parametrize("arguments", [[], ["--prefix", "acme:"]])
+def test_a_tenant_at_its_stored_bytes_limit_does_not_block_a_restore(cluster, tmp_path, arguments):
     (tmp_path / "tenants").write_text("acme stored-bytes=10KiB\n")
     client = cluster.start_primary(
         create_history="1h", checkpoint_interval="50ms", tenants_file=tmp_path / "tenants"
@@ -107,7 +107,7 @@ def test_a_tenant_at_its_stored_bytes_limit_does_not_block_a_restore(cluster, tm
     options = {"position": position, "replace": True}
     addition = run_command(cluster, "restore", prefix="acme:", rename_prefix="acme:old-", retry_timeout="1s", **options)
     assert (addition.returncode, "stored-bytes" in addition.stderr) == (1, True), addition.stderr
-    run_successfully(cluster, "restore", "--prefix", prefix, **options)
+    run_successfully(cluster, "restore", *arguments, **options)
     assert read_tables(client) == tables
 
 

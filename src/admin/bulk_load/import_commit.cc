@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxTransactionBytes = 64 * kMiB - kKiB;
 
 std::string encode_transaction(std::span<const FinishedImport> imports, ExistingTables existing_tables,
-                               std::optional<std::string_view> prefix) {
+                               std::optional<ReplacedPrefix> prefix) {
   std::string commands;
   client::append_command(commands, {"MULTI"});
   for (const FinishedImport& import : imports) {
@@ -22,7 +22,10 @@ std::string encode_transaction(std::span<const FinishedImport> imports, Existing
     const std::string contents = encode_object(import.contents);
     std::vector<std::string_view> arguments = {"IMPORT.COMMIT", id, contents};
     if (existing_tables == ExistingTables::kReplace) arguments.emplace_back("REPLACE");
-    if (existing_tables == ExistingTables::kReplace && prefix) arguments.insert(arguments.end(), {"PREFIX", *prefix});
+    if (existing_tables == ExistingTables::kReplace && prefix) {
+      arguments.insert(arguments.end(), {"PREFIX", prefix->text});
+      if (prefix->allows_multiple_tenants) arguments.emplace_back("MULTITENANT");
+    }
     client::append_command(commands, arguments);
   }
   client::append_command(commands, {"EXEC"});
@@ -96,7 +99,7 @@ Result<Position> find_commit_position(DatabaseClient& database, const Root& root
 }  // namespace
 
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                    ExistingTables existing_tables, std::optional<std::string_view> prefix) {
+                                    ExistingTables existing_tables, std::optional<ReplacedPrefix> prefix) {
   const std::string commands = encode_transaction(imports, existing_tables, prefix);
   if (commands.size() > kMaxTransactionBytes) {
     return make_error(

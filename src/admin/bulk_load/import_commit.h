@@ -15,6 +15,11 @@ struct FinishedImport {
 
 enum class ExistingTables : uint8_t { kRefuse, kReplace };
 
+struct ReplacedPrefix {
+  std::string_view text;
+  bool allows_multiple_tenants = false;
+};
+
 struct ImportCommit {
   Position position = 0;
   bool is_repeated = false;  // An earlier request committed, at or before `position`.
@@ -24,6 +29,6 @@ struct ImportCommit {
 // they were committed before. Only after kUnavailable is the outcome unknown. With kReplace, one import and `prefix`,
 // the record also drops all other tables with that prefix.
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                    ExistingTables existing_tables, std::optional<std::string_view> prefix = {});
+                                    ExistingTables existing_tables, std::optional<ReplacedPrefix> prefix = {});
 
 }  // namespace fstore

@@ -14,12 +14,17 @@ constexpr Duration kCheckpointNoticeDelay = 5s;
 
 }  // namespace
 
-Result<std::unique_ptr<PinnedDatabase>> PinnedDatabase::open(DatabaseClient& database, const HistoryTarget& target,
-                                                             Duration lease_duration) {
+Status check_target_time(const HistoryTarget& target) {
   if (const uint64_t now_ms = read_system_time_ms(); target.time_ms && *target.time_ms > now_ms) {
     return make_error(ErrorCode::kInvalidArgument, "{} is in the future; the time is {}",
                       format_wall_time(*target.time_ms), format_wall_time(now_ms));
   }
+  return {};
+}
+
+Result<std::unique_ptr<PinnedDatabase>> PinnedDatabase::open(DatabaseClient& database, const HistoryTarget& target,
+                                                             Duration lease_duration) {
+  FSTORE_RETURN_IF_ERROR(check_target_time(target));
   const Result<LeaseGrant> grant = begin_lease(database, LeaseKind::kExport, lease_duration);
   FSTORE_RETURN_IF_ERROR(grant);
   std::unique_ptr<PinnedDatabase> pinned(new PinnedDatabase(database, *grant, lease_duration));

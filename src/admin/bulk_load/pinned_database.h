@@ -6,6 +6,9 @@
 
 namespace fstore {
 
+// Fails if `target` has a time in the future.
+Status check_target_time(const HistoryTarget& target);
+
 // One state of a database, which an export lease protects from garbage collection until this object is destroyed.
 //
 // A past target is the catalog plus the log from there: see replay_log() and replay_tables(). Any other is the catalog

@@ -35,6 +35,7 @@ struct ExportArguments {
 struct RestoreArguments {
   ConnectionArguments connection;
   transfer::RestoreOptions options;
+  bool is_dry_run = false;
 };
 
 template <typename Target, typename Choice>
@@ -98,7 +99,10 @@ Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
 }
 
 void add_input_options(CLI::App& command, transfer::InputOptions& input) {
-  command.add_option("files", input.paths, "CSV or JSON Lines files; - or none is standard input")->type_name("FILE");
+  command
+      .add_option("files", input.paths,
+                  "CSV or JSON Lines files; - or none is standard input. A pipe needs --stage and --commit")
+      ->type_name("FILE");
   add_choice_option<std::optional<FileFormat>, FileFormat>(
       command, "--format", input.format,
       {{"csv", FileFormat::kCsv},
@@ -221,6 +225,18 @@ Status run_restore(DatabaseClient& database, const transfer::RestoreOptions& opt
   });
 }
 
+Status print_restore_plan(const transfer::RestorePlan& plan) {
+  constexpr std::array<std::string_view, 3> kChangeNames = {"create", "replace", "drop"};
+  std::array<size_t, kChangeNames.size()> counts{};
+  std::string lines;
+  for (const auto& [name, change] : plan.changes) {
+    ++counts.at(static_cast<size_t>(change));
+    lines += fmt::format("{} {:?}\n", kChangeNames.at(static_cast<size_t>(change)), name);
+  }
+  return print_line(fmt::format("{}a restore from position {} would create {}, replace {} and drop {} tables", lines,
+                                plan.source_position, counts[0], counts[1], counts[2]));
+}
+
 void add_restore_command(CLI::App& app, int& exit_code) {
   auto arguments = std::make_shared<RestoreArguments>();
   transfer::RestoreOptions& options = arguments->options;
@@ -232,13 +248,21 @@ void add_restore_command(CLI::App& app, int& exit_code) {
       "Takes the place of --prefix in the restored names");
   add_replace_option(command, options.existing_tables,
                      "Replace or drop every current table with the prefix of the restored names");
+  command.add_flag(
+      "--multiple-tenants", options.allows_multiple_tenants,
+      "Let --replace take a prefix that is not limited to one tenant, such as shop1, which matches shop10:");
+  command.add_flag("--dry-run", arguments->is_dry_run,
+                   "List the tables to create, replace and drop, and change nothing");
   command.footer(R"(Examples:
   fstore restore --store http://127.0.0.1:7400/fstore --prefix acme: --position 4711 --rename-prefix acme-old:
   fstore restore --store http://127.0.0.1:7400/fstore --prefix acme: --at 2026-03-01T14:30:00Z --replace)");
-  command.callback([arguments, &exit_code] {
+  command.callback([arguments, &command, &exit_code] {
+    arguments->options.is_whole_database = command.count("--prefix") == 0;
     if (!arguments->options.source.target.is_past()) throw CLI::RequiredError("--position or --at");
-    exit_code = run_with_database(arguments->connection,
-                                  [&](DatabaseClient& database) { return run_restore(database, arguments->options); });
+    exit_code = run_with_database(arguments->connection, [&](DatabaseClient& database) {
+      return arguments->is_dry_run ? transfer::plan_restore(database, arguments->options).and_then(print_restore_plan)
+                                   : run_restore(database, arguments->options);
+    });
   });
 }
 

@@ -9,7 +9,9 @@
 #include "admin/bulk_load/progress_log.h"
 #include "admin/bulk_load/tree_builder.h"
 #include "admin/transfer/slice_queue.h"
+#include "admin/transfer/tenant_check.h"
 #include "admin/transfer/text.h"
+#include "admission/tenant_prefix.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::transfer {
@@ -96,10 +98,23 @@ class TableCopier {
   ImportContents contents_ ABSL_GUARDED_BY(mutex_);
 };
 
-Task<Result<PastTables>> read_current_tables(ObjectStore& store, Root root, std::string prefix) {
-  Result<Catalog> catalog = co_await read_catalog(store, root);
+Task<Result<PastTables>> read_tables(ObjectStore& store, Root root, HistoryTarget target, std::string prefix,
+                                     RetryLimit retry_limit) {
+  Root base = root;
+  if (target.is_past()) {
+    const Result<KeptCheckpoint> kept = find_kept_checkpoint(root, target);
+    FSTORE_CO_RETURN_IF_ERROR(kept);
+    base = root.rewind_to(*kept);
+  }
+  Result<Catalog> catalog = co_await read_catalog(store, base);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
-  co_return co_await replay_tables(store, root, std::move(*catalog), {}, std::move(prefix), {});
+  co_return co_await replay_tables(store, root, std::move(*catalog), target, std::move(prefix), {}, retry_limit);
+}
+
+std::vector<std::string> get_names(std::span<const CatalogEntry> tables) {
+  std::vector<std::string> names;
+  std::ranges::transform(tables, std::back_inserter(names), &CatalogEntry::name);
+  return names;
 }
 
 class Restorer {
@@ -108,70 +123,119 @@ class Restorer {
       : database_(database), options_(options), prefix_(options.new_prefix.value_or(options.source.prefix)) {}
 
   Result<RestoreSummary> run() {
+    FSTORE_RETURN_IF_ERROR(check_request());
+    const Result<std::unique_ptr<TableSource>> source = TableSource::open(database_, options_.source);
+    FSTORE_RETURN_IF_ERROR(source);
+    FSTORE_RETURN_IF_ERROR(prepare_names((*source)->get_position(), get_names((*source)->get_tables())));
+
+    const Duration lease_duration = options_.source.lease_duration;
+    const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, lease_duration);
+    FSTORE_RETURN_IF_ERROR(grant);
+    LeaseKeeper import(database_, LeaseKind::kImport, grant->id, lease_duration);
+    const Status status = TableCopier(**source, import, names_)
+                              .copy_tables(options_.source.thread_count)
+                              .and_then([&](ImportContents&& contents) {
+                                return commit_tables({grant->id, std::move(contents)});
+                              });
+    if (!status) import.release_lease();
+    return status.map([&] { return summary_; });
+  }
+
+  Result<RestorePlan> make_plan() {
+    FSTORE_RETURN_IF_ERROR(check_request());
+    FSTORE_RETURN_IF_ERROR(check_target_time(options_.source.target));
+    const Result<PastTables> source = list_tables(options_.source.target, options_.source.prefix);
+    FSTORE_RETURN_IF_ERROR(source);
+    FSTORE_RETURN_IF_ERROR(prepare_names(source->position, get_names(source->tables)));
+    RestorePlan plan{source->position};
+    for (const std::string& name : names_) plan.changes[name] = TableChange::kCreate;
+    if (!is_replacing()) return plan;
+    const Result<PastTables> current = list_tables({}, prefix_);
+    FSTORE_RETURN_IF_ERROR(current);
+    for (const CatalogEntry& table : current->tables) {
+      plan.changes[table.name] =
+          std::ranges::binary_search(names_, table.name) ? TableChange::kReplace : TableChange::kDrop;
+    }
+    return plan;
+  }
+
+ private:
+  [[nodiscard]] bool is_replacing() const { return options_.existing_tables == ExistingTables::kReplace; }
+
+  Status check_request() {
     const std::string& source_prefix = options_.source.prefix;
     if (is_replacing() && prefix_ != source_prefix && source_prefix.starts_with(prefix_)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--replace would drop the tables of --prefix {} too, since --rename-prefix {} covers them",
                         quote_for_message(source_prefix), quote_for_message(prefix_));
     }
-    FSTORE_RETURN_IF_ERROR(database_.retry_request([&] { return database_.check_rights_once({"IMPORT.BEGIN"}); }));
-    const Result<std::unique_ptr<TableSource>> source = TableSource::open(database_, options_.source);
-    FSTORE_RETURN_IF_ERROR(source);
-    summary_.source_position = (*source)->get_position();
-    FSTORE_RETURN_IF_ERROR(derive_names(**source));
-    if (!is_replacing()) FSTORE_RETURN_IF_ERROR(check_names_are_free());
-
-    const Duration lease_duration = options_.source.lease_duration;
-    const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, lease_duration);
-    FSTORE_RETURN_IF_ERROR(grant);
-    LeaseKeeper import(database_, LeaseKind::kImport, grant->id, lease_duration);
-    const Status status =
-        TableCopier(**source, import, names_)
-            .copy_tables(options_.source.thread_count)
-            .and_then([&](ImportContents&& contents) { return commit_tables({grant->id, std::move(contents)}); });
-    if (!status) import.release_lease();
-    return status.map([&] { return summary_; });
+    return database_.retry_request([&] { return database_.check_rights_once({"IMPORT.BEGIN"}); });
   }
 
- private:
-  [[nodiscard]] bool is_replacing() const { return options_.existing_tables == ExistingTables::kReplace; }
+  Status prepare_names(Position source_position, std::span<const std::string> source_names) {
+    summary_.source_position = source_position;
+    FSTORE_RETURN_IF_ERROR(derive_names(source_names));
+    return is_replacing() ? check_tenants(source_names) : check_names_are_free();
+  }
 
-  Status derive_names(const TableSource& source) {
-    if (source.get_tables().size() > kImportTableCount) {
-      return make_error(ErrorCode::kInvalidArgument, "--prefix selects {} tables, and one restore takes {}",
-                        source.get_tables().size(), kImportTableCount);
+  Status check_tenants(std::span<const std::string> source_names) {
+    const Result<std::optional<TenantRule>> primary_rule = fetch_tenant_rule(database_);
+    FSTORE_RETURN_IF_ERROR(primary_rule);
+    if (options_.allows_multiple_tenants || (options_.is_whole_database && !options_.new_prefix)) {
+      sends_multitenant_ = primary_rule->has_value();  // 0.4.0 does not know the keyword.
+      return {};
     }
-    for (const CatalogEntry& table : source.get_tables()) {
-      const std::string& name = names_.emplace_back(prefix_ + table.name.substr(options_.source.prefix.size()));
+    // With depth 0, no prefix may end inside a component of a name.
+    const TenantRule rule = primary_rule->value_or(TenantRule{.depth = 0});
+    if (!contains_tenant_name(prefix_, rule)) {
+      const Result<PastTables> current = list_tables({}, prefix_);
+      FSTORE_RETURN_IF_ERROR(current);
+      std::vector<std::string> changed_names = get_names(current->tables);
+      std::ranges::copy(names_, std::back_inserter(changed_names));
+      return make_multiple_tenants_error(options_.new_prefix ? "--rename-prefix" : "--prefix", prefix_, rule,
+                                         changed_names);
+    }
+    if (options_.is_whole_database || contains_tenant_name(options_.source.prefix, rule)) return {};
+    return make_multiple_tenants_error("--prefix", options_.source.prefix, rule, source_names);
+  }
+
+  Status derive_names(std::span<const std::string> source_names) {
+    if (source_names.size() > kImportTableCount) {
+      return make_error(ErrorCode::kInvalidArgument, "--prefix selects {} tables, and one restore takes {}",
+                        source_names.size(), kImportTableCount);
+    }
+    for (const std::string& source_name : source_names) {
+      const std::string& name = names_.emplace_back(prefix_ + source_name.substr(options_.source.prefix.size()));
       if (!name.empty() && name.size() <= kMaxTableNameBytes) continue;
       return make_error(ErrorCode::kInvalidArgument,
                         "--rename-prefix gives table {} a name of {} bytes; expected 1 to {}",
-                        quote_for_message(table.name), name.size(), kMaxTableNameBytes);
+                        quote_for_message(source_name), name.size(), kMaxTableNameBytes);
     }
-    return names_.empty() ? check_empty_source(source) : Status();
+    return names_.empty() ? check_empty_source() : Status();
   }
 
   // Without tables, a restore can only drop those that its prefix has now, as when it undoes another. With
   // --rename-prefix, a mistyped --prefix would drop them too.
-  Status check_empty_source(const TableSource& source) {
+  Status check_empty_source() {
     if (is_replacing() && prefix_ == options_.source.prefix) {
-      const Result<PastTables> current = list_current_tables();
+      const Result<PastTables> current = list_tables({}, prefix_);
       FSTORE_RETURN_IF_ERROR(current);
       if (!current->tables.empty()) {
         spdlog::warn("no table's name starts with {} at position {}, so --replace drops the {} that do now",
-                     quote_for_message(prefix_), source.get_position(), current->tables.size());
+                     quote_for_message(prefix_), summary_.source_position, current->tables.size());
         return {};
       }
     }
     return make_error(ErrorCode::kInvalidArgument,
                       "no table's name starts with {} at position {}; fstore history --prefix lists when one did",
-                      quote_for_message(options_.source.prefix), source.get_position());
+                      quote_for_message(options_.source.prefix), summary_.source_position);
   }
 
-  Result<PastTables> list_current_tables() {
+  Result<PastTables> list_tables(const HistoryTarget& target, const std::string& prefix) {
     return database_.retry_request([&] {
       Result<PastTables> tables = database_.read_root().and_then([&](const Root& root) {
-        return database_.run_task(read_current_tables(database_.get_store(), root, prefix_));
+        return database_.run_task(
+            read_tables(database_.get_store(), root, target, prefix, database_.get_retry_limit()));
       });
       if (has_error_code(tables, ErrorCode::kNotFound)) tables.error().code = ErrorCode::kUnavailable;  // Collected.
       return tables;
@@ -180,7 +244,7 @@ class Restorer {
 
   // The commit would fail too, but only after the copy.
   Status check_names_are_free() {
-    const Result<PastTables> current = list_current_tables();
+    const Result<PastTables> current = list_tables({}, prefix_);
     FSTORE_RETURN_IF_ERROR(current);
     for (const CatalogEntry& table : current->tables) {
       if (!std::ranges::binary_search(names_, table.name)) continue;
@@ -192,7 +256,8 @@ class Restorer {
 
   Status commit_tables(const FinishedImport& import) {
     FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
-    const Result<ImportCommit> commit = commit_imports(database_, {&import, 1}, options_.existing_tables, prefix_);
+    const Result<ImportCommit> commit =
+        commit_imports(database_, {&import, 1}, options_.existing_tables, ReplacedPrefix{prefix_, sends_multitenant_});
     FSTORE_RETURN_IF_ERROR(commit);
     summary_.import = {import.id, *commit};
     summary_.import.add_contents(import.contents);
@@ -203,6 +268,7 @@ class Restorer {
   const RestoreOptions& options_;
   std::string prefix_;              // Of the restored tables.
   std::vector<std::string> names_;  // The same; sorted.
+  bool sends_multitenant_ = false;
   RestoreSummary summary_;
 };
 
@@ -210,6 +276,10 @@ class Restorer {
 
 Result<RestoreSummary> restore_tables(DatabaseClient& database, const RestoreOptions& options) {
   return Restorer(database, options).run();
+}
+
+Result<RestorePlan> plan_restore(DatabaseClient& database, const RestoreOptions& options) {
+  return Restorer(database, options).make_plan();
 }
 
 }  // namespace fstore::transfer

@@ -25,6 +25,14 @@ struct LeaseRequest {
   static void visit_fields(auto& self, auto& archive) { archive(self.action, self.lease); }
 };
 
+// The value of a kDropOtherTables mutation.
+struct PrefixDropRequest {
+  LeaseId kept_import = 0;
+  bool allows_multiple_tenants = false;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.kept_import, self.allows_multiple_tenants); }
+};
+
 // Returns the lease after the request, or the reason for a conflict. A new lease advances `next_table_id`.
 Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id);
 

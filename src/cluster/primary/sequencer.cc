@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "admission/tenant_prefix.h"
+#include "cluster/primary/lease_request.h"
 #include "cluster/primary/tenant_limiter.h"
 #include "runtime/base/coverage.h"
 
@@ -24,6 +26,15 @@ size_t compute_log_cost(const TransactionSize& size) {
 
 tl::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "{}", reason);
+}
+
+// Returns the first prefix whose tables `transaction` drops across tenants without MULTITENANT.
+std::optional<std::string_view> find_unconfirmed_prefix(const Transaction& transaction, const TenantRule& rule) {
+  for (const Mutation& mutation : transaction) {
+    if (mutation.type != Mutation::Type::kDropOtherTables || contains_tenant_name(mutation.key, rule)) continue;
+    if (!decode_valid_value<PrefixDropRequest>(mutation.value).allows_multiple_tenants) return mutation.key;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -81,6 +92,15 @@ Task<> Sequencer::run_client(Client& client) {
 
 Task<Status> Sequencer::sequence_first_write(Client& client) {
   Write& write = client.writes.front();
+  if (write.size.drops_other_tables) {
+    if (const auto prefix = find_unconfirmed_prefix(write.transaction, tenants_.get_registry().get_rule())) {
+      send_reply(write.reply, {Outcome::kLeaseConflict, 0,
+                               fmt::format("PREFIX {:?} is not limited to one tenant; end it with a tenant's whole "
+                                           "name and separator, or add MULTITENANT",
+                                           *prefix)});
+      co_return Status();
+    }
+  }
   if (!feedback_.tenant_sizes.is_complete() && needs_tenant_sizes(write.transaction, tenants_)) {
     while (!feedback_.tenant_sizes.is_complete()) {
       if (get_current_time() + kTenantSizesPollInterval >= write.request.deadline)

@@ -104,7 +104,7 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
 void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
   if (mutation.type == Type::kChangeLease) return change_lease(decode_valid_value<LeaseRequest>(mutation.value));
   if (mutation.type == Type::kDropOtherTables) {
-    resolved_.prefix_drops.push_back({{}, decode_valid_value<LeaseId>(mutation.value)});
+    resolved_.prefix_drops.push_back({{}, decode_valid_value<PrefixDropRequest>(mutation.value).kept_import});
     return resolved_.prefix_drops.back().remaining_names.intersect_with_prefix(mutation.key);
   }
   if (mutation.type == Type::kAttachPacks) {

@@ -7,11 +7,28 @@
 namespace fstore {
 namespace {
 
-// What a client library needs to choose a node. None of it depends on other users' tables more than a position does.
-constexpr auto kPublicInfoFields = std::to_array<std::string_view>(
-    {"fstore_version", "role", "state", "warm", "ready", "primary_address", "primary_id", "database_id",
-     "applied_position", "checkpoint_id", "staleness_ms", "redis_version", "redis_mode", "loading", "cluster_enabled",
-     "master_host", "master_port", "master_link_status"});
+// What a client library needs to choose a node, and a restore to check its prefix. None of it depends on other users'
+// tables more than a position does.
+constexpr auto kPublicInfoFields = std::to_array<std::string_view>({"fstore_version",
+                                                                    "role",
+                                                                    "state",
+                                                                    "warm",
+                                                                    "ready",
+                                                                    "primary_address",
+                                                                    "primary_id",
+                                                                    "database_id",
+                                                                    "applied_position",
+                                                                    "checkpoint_id",
+                                                                    "staleness_ms",
+                                                                    "redis_version",
+                                                                    "redis_mode",
+                                                                    "loading",
+                                                                    "cluster_enabled",
+                                                                    "master_host",
+                                                                    "master_port",
+                                                                    "master_link_status",
+                                                                    "tenant_separator_byte",
+                                                                    "tenant_depth"});
 
 tl::unexpected<Error> make_table_denial(std::string_view action, std::string_view table) {
   return make_error(ErrorCode::kPermissionDenied, "this user has no right to {} table {}", action, quote_text(table));

@@ -33,9 +33,16 @@ struct PartialInfo {
   bool needs_snapshot_section = false;
 };
 
+InfoSection describe_tenant_rule(const TenantRule& rule) {
+  return {.name = "TenantRule",
+          .fields = {{"tenant_separator_byte", std::to_string(static_cast<uint8_t>(rule.separator))},
+                     {"tenant_depth", std::to_string(rule.depth)}}};
+}
+
 PartialInfo format_partial_info(ServerState& context, const Selection& selection) {
   PartialInfo info;
   std::vector<InfoSection> sections = collect_info(context);
+  sections.push_back(describe_tenant_rule(context.node.get_tenants().get_rule()));
   add_redis_fields(get_topology(context), is_selected("Server", selection), sections);
   for (const InfoSection& section : sections) {
     if (!is_selected(section.name, selection)) continue;

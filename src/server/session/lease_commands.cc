@@ -50,9 +50,11 @@ Result<Transaction> parse_renewal(const Command& command, Arguments options, Lea
 }
 
 Result<Transaction> parse_commit(const Command& command, Arguments options, const Lease& lease) {
-  const bool has_prefix = options.size() == 4 && is_keyword(options[2], "PREFIX");
+  const bool allows_multiple_tenants = options.size() == 5 && is_keyword(options[4], "MULTITENANT");
+  const bool has_prefix = (options.size() == 4 || allows_multiple_tenants) && is_keyword(options[2], "PREFIX");
   const bool replaces = (options.size() == 2 || has_prefix) && is_keyword(options[1], "REPLACE");
-  if (options.size() != 1 && !replaces) return make_syntax_error(command, "id contents [REPLACE [PREFIX p]]");
+  if (options.size() != 1 && !replaces)
+    return make_syntax_error(command, "id contents [REPLACE [PREFIX p [MULTITENANT]]]");
   if (has_prefix && !options[3].empty()) FSTORE_RETURN_IF_ERROR(validate_table_name(options[3]));
   Result<ImportContents> contents = decode_object<ImportContents>(options[0]);
   if (!contents) return make_error(ErrorCode::kInvalidArgument, "invalid contents: {}", contents.error().message);
@@ -66,8 +68,9 @@ Result<Transaction> parse_commit(const Command& command, Arguments options, cons
                          encode_value(table.id), encode_value(table.base)});
   }
   if (has_prefix) {
-    mutations.push_back(
-        {.type = Mutation::Type::kDropOtherTables, .key = std::string(options[3]), .value = encode_value(lease.id)});
+    mutations.push_back({.type = Mutation::Type::kDropOtherTables,
+                         .key = std::string(options[3]),
+                         .value = encode_value(PrefixDropRequest{lease.id, allows_multiple_tenants})});
   }
   return mutations;
 }

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "cluster/primary/lease_request.h"
 #include "support/page_environment.h"
 
 namespace fstore {
@@ -67,7 +68,7 @@ struct RandomLog {
     if (mutation.is_attachment())
       mutation = {mutation.type, mutation.table, encode_value(next_import_table++), encode_value(Tree())};
     if (random() % 30 == 0) {
-      mutation = {Type::kDropOtherTables, "", draw_name(), encode_value(LeaseId{1})};
+      mutation = {Type::kDropOtherTables, "", draw_name(), encode_value(PrefixDropRequest{1})};
     }
     return mutation;
   }
@@ -172,7 +173,7 @@ TEST(TransactionPreparationTest, DropsTheOtherTablesOfAPrefixInSlices) {
   RandomLog log(0, conditions);
   constexpr size_t kTableCount = 1000;
   for (TableId table = 1; table <= kTableCount; ++table) log.schema.names.add_table(fmt::format("a:{}", table), table);
-  const Transaction restore{{Type::kDropOtherTables, "", "a:", encode_value(LeaseId{1})}};
+  const Transaction restore{{Type::kDropOtherTables, "", "a:", encode_value(PrefixDropRequest{1})}};
   TransactionPreparation preparation(restore, measure_transaction(restore), 10, log.schema, log.uncommitted_rows,
                                      conditions);
   size_t slice_count = 1;
