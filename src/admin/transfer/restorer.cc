@@ -132,11 +132,10 @@ class Restorer {
     const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, lease_duration);
     FSTORE_RETURN_IF_ERROR(grant);
     LeaseKeeper import(database_, LeaseKind::kImport, grant->id, lease_duration);
-    const Status status = TableCopier(**source, import, names_)
-                              .copy_tables(options_.source.thread_count)
-                              .and_then([&](ImportContents&& contents) {
-                                return commit_tables({grant->id, std::move(contents)});
-                              });
+    const Status status =
+        TableCopier(**source, import, names_)
+            .copy_tables(options_.source.thread_count)
+            .and_then([&](ImportContents&& contents) { return commit_tables({grant->id, std::move(contents)}); });
     if (!status) import.release_lease();
     return status.map([&] { return summary_; });
   }
