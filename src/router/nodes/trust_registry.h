@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "router/nodes/delivered_positions.h"
 #include "router/nodes/node_report.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
@@ -25,6 +26,7 @@ class TrustRegistry {
   [[nodiscard]] std::string get_database_id() const;
 
   Signal chain_started;  // The processes of the previous chain are no longer trusted.
+  DeliveredPositions delivered_positions;  // Of the trusted processes' history.
 
  private:
   struct Process {
@@ -35,12 +37,20 @@ class TrustRegistry {
     bool has_ended = false;
   };
 
+  // A process was trusted without a link at `time`, so its history may lack the positions delivered before.
+  struct UnlinkedStart {
+    TimePoint time;
+    Position delivered_position = 0;
+  };
+
+  void reconcile_positions(const NodeReport& report, bool was_linked) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool is_linked(const NodeReport& report) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool can_start_chain(const NodeReport& report) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   mutable Mutex mutex_;
   std::map<NodeId, Process> processes_ ABSL_GUARDED_BY(mutex_);
   std::string database_id_ ABSL_GUARDED_BY(mutex_);
+  std::optional<UnlinkedStart> unlinked_start_ ABSL_GUARDED_BY(mutex_);
   Term term_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t claim_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Of `term_`, as a process of this chain has read it from the root.
   NodeId primary_id_ ABSL_GUARDED_BY(mutex_) = 0;  // The last trusted one that has reported.

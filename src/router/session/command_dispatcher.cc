@@ -1,6 +1,7 @@
 #include "router/session/command_dispatcher.h"
 
 #include "router/session/read_encoding.h"
+#include "router/session/request_tenants.h"
 #include "router/session/router_info.h"
 #include "runtime/client/resp.h"
 #include "server/auth/password_hash.h"
@@ -70,6 +71,10 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   if (read == nullptr) return false;
   read->is_verbatim = is_verbatim;
   store_read(request.arguments, request.read, session_.context.affinities, *read);
+  add_read_tenants(request.read, get_tenant_rule(), read->tenants);
+  const DeliveredPositions& positions = session_.context.delivered_positions;
+  if (type == RequestType::kRead) read->tenant_position = positions.get_position(read->tenants);
+  if (type == RequestType::kSnapshotBegin) read->tenant_position = positions.get_highest_position();
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
   is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
   pipeline_.update_memory(*read);
@@ -93,6 +98,7 @@ bool CommandDispatcher::try_start_write(const Request& request) {
     transaction->fill_commit(*write);
   } else {
     client::append_command(write->bytes, request.arguments);
+    add_write_tenants(*request.command, request.arguments, get_tenant_rule(), write->tenants);
   }
   pipeline_.update_memory(*write);
   session_.context.counters.writes.increment();
@@ -165,7 +171,7 @@ bool CommandDispatcher::try_continue_transaction(const Request& request) {
   const bool is_write = command != nullptr && command->group == CommandGroup::kWrite;
   const Status size = is_write ? transaction_->check_size(*command, request.arguments) : Status();
   if (is_write && size && !snapshot_.is_in_snapshot()) {
-    transaction_->add_command(*command, request.arguments);
+    transaction_->add_command(*command, request.arguments, get_tenant_rule());
     return true;
   }
   const bool is_exec = command != nullptr && command->id == CommandId::kExec;

@@ -57,6 +57,7 @@ class CommandDispatcher {
   }
 
  private:
+  [[nodiscard]] const TenantRule& get_tenant_rule() const { return session_.context.options.routing.tenant_rule; }
   // Null if requests of another type are in progress.
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
   bool try_start_read(const Request& request, size_t following_count);

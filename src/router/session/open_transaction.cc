@@ -1,5 +1,6 @@
 #include "router/session/open_transaction.h"
 
+#include "router/session/request_tenants.h"
 #include "runtime/client/resp.h"
 #include "server/session/transaction_builder.h"
 
@@ -31,7 +32,8 @@ Status OpenTransaction::check_size(const Command& command, Arguments arguments) 
   return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
 }
 
-void OpenTransaction::add_command(const Command& command, Arguments arguments) {
+void OpenTransaction::add_command(const Command& command, Arguments arguments, const TenantRule& tenant_rule) {
+  add_write_tenants(command, arguments, tenant_rule, tenants_);
   argument_bytes_ += count_argument_bytes(arguments);
   mutation_count_ += TransactionBuilder::count_mutations(command, arguments);
   ++command_count_;
@@ -67,6 +69,7 @@ std::string OpenTransaction::finish_validation(const RoutedRequest& request) {
 
 void OpenTransaction::fill_commit(RoutedRequest& request) {
   request.bytes.swap(bytes_);
+  request.tenants = tenants_;
   client::append_command(request.bytes, {"EXEC"});
   request.reply_count = command_count_ + 2;
   request.acknowledged_count = answered_count_ + 1;

@@ -189,12 +189,13 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
     return;
   }
   ReadOptions options = request.options;
+  const Position min_position = get_min_position(request);
   // A copy must still see a token that it does not contain. Nodes that lack TOKEN never have such positions.
-  if (options.token == 0 && options.after > Position{0} && options.after < session_.position &&
-      session_.position >= kMinCopyPositionGap) {
+  if (options.token == 0 && options.after > Position{0} && options.after < min_position &&
+      min_position >= kMinCopyPositionGap) {
     options.token = *options.after;
   }
-  options.after = std::max(options.after.value_or(0), session_.position);
+  options.after = std::max(options.after.value_or(0), min_position);
   options.has_barrier = requires_barrier(request.options);
   options.wait_timeout = ReadWaits::get_attempt_timeout(request, context_.get_time());
   attempt.proof_time = std::max(session_.proof_time, node.report.get_proof_time());
@@ -315,11 +316,17 @@ Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Ba
     if (alternative != nullptr && alternative->is_healthy()) return alternative;
   }
   const bool is_behind = is_error(reply, "BEHIND");
-  const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
+  const Position position = is_behind ? std::max(request.options.after.value_or(0), get_min_position(request)) : 0;
   Backend* alternative = find_alternative(request, request.tried_nodes | outdated_nodes, position);
   // The only node that has `position` may have adopted the checkpoint since its report.
   if (is_behind && (alternative == nullptr || !alternative->is_healthy())) {
     alternative = find_alternative(request, request.tried_nodes, position);
+  }
+  // Another thread may have delivered `position`, before this one has a report of it. The primary most likely has it.
+  if (is_behind && position == request.tenant_position && (alternative == nullptr || !alternative->is_healthy())) {
+    const Backend* primary = context_.directory.get_primary();
+    alternative = primary != nullptr ? find_alternative(request, request.tried_nodes | ~primary->get_mask()) : nullptr;
+    if (alternative == nullptr || !alternative->is_healthy()) alternative = find_alternative(request, request.tried_nodes);
   }
   if (alternative == nullptr || !alternative->is_healthy()) return nullptr;
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
@@ -462,7 +469,7 @@ void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
 
 bool ReadForwarder::is_deliverable(const RoutedRequest& request) const {
   if (!request.summary.position) return true;
-  return *request.summary.position >= session_.position && context_.get_time() <= request.reply_deadline &&
+  return *request.summary.position >= get_min_position(request) && context_.get_time() <= request.reply_deadline &&
          !has_outdated_checkpoint(request);
 }
 
@@ -484,11 +491,11 @@ std::optional<std::string_view> ReadForwarder::check_discarded_reply(RoutedReque
   }
   // Replies age in transit under overload, which the repetition of a whole pipeline would multiply.
   const bool is_unaffordable =
-      request.was_stale_on_arrival && *request.summary.position >= session_.position && !can_afford_repeat(request);
+      request.was_stale_on_arrival && *request.summary.position >= get_min_position(request) && !can_afford_repeat(request);
   if (request.type != RequestType::kPinnedRead && !is_unaffordable && ++request.discard_count < kMaxDiscardCount) {
     return std::nullopt;
   }
-  return *request.summary.position < session_.position
+  return *request.summary.position < get_min_position(request)
              ? "-BEHIND no node has replied at the position of this connection\r\n"
              : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n";
 }
@@ -502,7 +509,7 @@ bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
     session_.pipeline.hold_reply(request, *error);
     return true;
   }
-  record_rare_branch(*request.summary.position < session_.position || has_outdated_checkpoint(request)
+  record_rare_branch(*request.summary.position < get_min_position(request) || has_outdated_checkpoint(request)
                          ? "router repeated a read that went backward"
                          : "router repeated a read that became stale");
   // The new reply can have a higher position than the later ones. So they are repeated with it, on one connection, or
@@ -519,13 +526,14 @@ bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
     session_.pipeline.update_memory(*read);
   }
   has_unsent_request_ = true;
-  Backend* node = context_.balancer.find_alternative(request.affinity, 0, session_.position);
+  Backend* node = context_.balancer.find_alternative(request.affinity, 0, get_min_position(request));
   forward_unsent_requests(node != nullptr && context_.balancer.is_active(*node) ? node : nullptr);
   return request.state == RequestState::kAnswered;
 }
 
 void ReadForwarder::record_position(const RoutedRequest& request) {
   session_.position = *request.summary.position;
+  context_.delivered_positions.record_position(request.tenants, session_.position);
   session_.proof_time = std::max(session_.proof_time, request.proof_time);
   has_delivered_read_ = true;
 }

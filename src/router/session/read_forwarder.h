@@ -10,7 +10,8 @@ namespace fstore::router {
 //
 // Invariant: a read's reply is delivered only if, at that moment, neither its position nor its checkpoint id is below
 // that of any earlier reply of the session, and its MAXSTALE still holds. Until a read has been delivered, each one
-// without the client's own AFTER passes the first-read barrier.
+// without the client's own AFTER passes the first-read barrier. Outside a snapshot, its position is also at least
+// that of every reply that the router had delivered for its tenants when it started.
 class ReadForwarder final : private Upstream::Owner {
  public:
   explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
@@ -48,6 +49,10 @@ class ReadForwarder final : private Upstream::Owner {
   void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
+  // The lowest position at which the reply to `request` does not go backward.
+  [[nodiscard]] Position get_min_position(const RoutedRequest& request) const {
+    return std::max(session_.position, request.tenant_position);
+  }
   [[nodiscard]] LatencyClass get_latency_class(const RoutedRequest& request, const Backend& node) const;
   [[nodiscard]] bool can_spread_reads(size_t request_count) const;
   [[nodiscard]] bool is_pipeline_recent() const;

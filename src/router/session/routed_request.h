@@ -7,6 +7,7 @@
 #include "engine/reads/read_request.h"
 #include "router/nodes/affinity.h"
 #include "router/nodes/backend.h"
+#include "router/nodes/delivered_positions.h"
 #include "router/nodes/reply_scanner.h"
 
 namespace fstore::router {
@@ -34,6 +35,7 @@ struct RequestFields {
   uint32_t reply_count = 1;         // That the node sends.
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
   size_t memory_bytes = 0;
+  TenantSet tenants;
   uint64_t end_offset = 0;                  // Of a sent write, in the output of its upstream.
   TimePoint outage_deadline = kNoDeadline;  // Of a write that has found no primary that accepts it.
 
@@ -54,6 +56,7 @@ struct RequestFields {
   BackendMask tried_nodes = 0;
   BackendMask lost_nodes = 0;  // Those of `tried_nodes` whose connection was lost.
   ReadOptions options;
+  Position tenant_position = 0;  // The highest that the router had delivered for `tenants` at the start.
   TimePoint start_time;                    // When it entered the pipeline.
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.

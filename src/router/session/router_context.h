@@ -48,6 +48,7 @@ struct RouterContext {
   const RouterOptions options;
   Executor& executor = Executor::get_current();
   ProcessState& process;
+  DeliveredPositions& delivered_positions = process.trust.delivered_positions;
   RouterCounters& counters = process.counters.emplace_back();
   AffinityClassifier affinities{options.routing.tenant_rule};
   Balancer balancer{options.routing, counters};

@@ -217,7 +217,9 @@ void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) 
 }
 
 void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
-  session_.position = std::max(session_.position, request.summary.position.value_or(0));
+  const Position position = request.summary.position.value_or(0);
+  session_.position = std::max(session_.position, position);
+  context_.delivered_positions.record_position(request.tenants, position);
   session_.pipeline.append_output(request.reply);
   context_.counters.write_durations.record_duration(context_.get_time() - request.arrival_time);
   session_.pipeline.remove_first_request();
