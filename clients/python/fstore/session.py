@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from fstore.commands import Command, Reader, Writer
-from fstore.errors import DisconnectedError, Error, PositionError, RefusalError, SnapshotLostError
+from fstore.errors import DisconnectedError, Error, PositionError, RefusalError, RequestError, SnapshotLostError
 from fstore.node import Connection, Node
 from fstore.router import Retry, Router
 
@@ -50,6 +50,7 @@ class Snapshot(Reader):
             node.read_pool.release(connection)
             raise
         self._connection: Connection | None = connection
+        self._name_option: Command = ("SNAPSHOT", self.position)
 
     def _read(self, command: Command, latest: bool) -> Any:
         if latest:
@@ -59,12 +60,17 @@ class Snapshot(Reader):
             if self._connection.process_id != os.getpid():
                 raise SnapshotLostError("the snapshot belongs to the parent process")
             try:
-                position, _, result = self._connection.execute([command + self._read_options])
+                position, _, result = self._connection.execute([command + self._read_options + self._name_option])
                 self._verify_position(position)
                 return result
             except PositionError as error:
                 self._verify_position(error.position)
                 raise
+            except RequestError as error:
+                if not self._name_option or "unknown option 'SNAPSHOT'" not in str(error):
+                    raise
+                self._name_option = ()  # The server runs 0.4.0.
+                continue
             except DisconnectedError as error:
                 raise SnapshotLostError(f"{self._node.address}: {error}") from error
             except RefusalError as error:

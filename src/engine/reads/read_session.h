@@ -52,6 +52,10 @@ class ReadSession {
 
   // True from the beginning of a snapshot to end_snapshot(), even after the timeout.
   [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }
+  // Absent unless is_in_snapshot().
+  [[nodiscard]] std::optional<Position> get_pinned_position() const {
+    return is_in_snapshot() ? std::optional(last_position_) : std::nullopt;
+  }
   void end_snapshot();
   // For a position that a write reported.
   void advance_position(Position position) { last_position_ = std::max(last_position_, position); }

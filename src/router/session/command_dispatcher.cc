@@ -7,6 +7,7 @@
 #include "server/auth/password_hash.h"
 #include "server/auth/users_file.h"
 #include "server/session/authorization.h"
+#include "server/session/snapshot_name.h"
 
 namespace fstore::router {
 
@@ -54,6 +55,10 @@ RoutedRequest* CommandDispatcher::try_add_request(RequestType type, TimePoint ar
 }
 
 bool CommandDispatcher::try_start_read(const Request& request, size_t following_count) {
+  if (const auto error = check_snapshot_name(request.read, client_, snapshot_.get_pinned_position())) {
+    reject_request(error->reason, error->code);
+    return true;
+  }
   const RequestType type = snapshot_.is_in_snapshot()                         ? RequestType::kPinnedRead
                            : request.command->id == CommandId::kSnapshotBegin ? RequestType::kSnapshotBegin
                                                                               : RequestType::kRead;
@@ -241,6 +246,7 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
     snapshot_.end_snapshot();
     writer.write_status("OK");
   } else if (command.id == CommandId::kInfo) {
+    exempt_python_client(request.arguments, client_);
     writer.write_text(format_router_info(context, request.arguments.subspan(1)));
   } else if (command.id == CommandId::kRole) {
     write_router_role(context, session_.position, writer);
@@ -291,7 +297,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kPinnedRead:
       if (!reads_.prepare_held_reply(request)) return false;
       if (request.type == RequestType::kSnapshotBegin && request.summary.position) {
-        snapshot_.begin_snapshot(reads_.take_pinned_upstream());
+        snapshot_.begin_snapshot(*request.summary.position, reads_.take_pinned_upstream());
       }
       reads_.deliver_held_reply(request);
       return true;

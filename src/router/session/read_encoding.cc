@@ -1,5 +1,6 @@
 #include "router/session/read_encoding.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include "runtime/client/resp.h"
@@ -31,6 +32,19 @@ bool is_any_keyword(std::string_view text, std::initializer_list<std::string_vie
   return std::ranges::any_of(keywords, [&](std::string_view keyword) { return is_keyword(text, keyword); });
 }
 
+// Omits the options that append_read() adds, and SNAPSHOT, which the router has checked and a node of 0.4.0 rejects.
+absl::InlinedVector<std::string_view, 16> select_options(Arguments options, bool is_verbatim) {
+  absl::InlinedVector<std::string_view, 16> selected;
+  while (!options.empty()) {
+    const std::string_view name = options.front();
+    const Arguments option = options.first(is_any_keyword(name, {"LATEST", "REV", "KEYSONLY", "BARRIER"}) ? 1 : 2);
+    const bool is_replaced = !is_verbatim && is_any_keyword(name, {"AFTER", "TOKEN", "MAXSTALE", "WAIT", "BARRIER"});
+    if (!is_replaced && !is_keyword(name, "SNAPSHOT")) selected.insert(selected.end(), option.begin(), option.end());
+    options = options.subspan(option.size());
+  }
+  return selected;
+}
+
 }  // namespace
 
 bool has_room_for_options(Arguments arguments) {
@@ -49,21 +63,12 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   // Any node is as good as another for a read without a table.
   request.affinity = table.empty() ? Affinity{static_cast<uint64_t>(request.arrival_time.time_since_epoch().count())}
                                    : affinities.classify_read(table);
-  if (request.is_verbatim) return client::append_command(request.bytes, arguments);
-  const auto copy_argument = [&](size_t index) {
-    client::append_argument(request.bytes, arguments[index]);
-    ++request.argument_count;
-  };
   const size_t options_index = find_options(arguments, read);
-  for (size_t index = 0; index < options_index; ++index) copy_argument(index);
-  for (size_t index = options_index; index < arguments.size(); ++index) {
-    if (is_any_keyword(arguments[index], {"AFTER", "TOKEN", "MAXSTALE", "WAIT"})) {
-      ++index;
-    } else if (!is_keyword(arguments[index], "BARRIER")) {
-      copy_argument(index);
-      if (is_any_keyword(arguments[index], {"FROM", "TO", "PREFIX", "LIMIT"})) copy_argument(++index);
-    }
-  }
+  const auto options = select_options(arguments.subspan(options_index), request.is_verbatim);
+  request.argument_count = static_cast<uint32_t>(options_index + options.size());
+  if (request.is_verbatim) client::append_array_header(request.bytes, request.argument_count);
+  for (const std::string_view argument : arguments.first(options_index)) client::append_argument(request.bytes, argument);
+  for (const std::string_view argument : options) client::append_argument(request.bytes, argument);
 }
 
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {

@@ -18,8 +18,8 @@ constexpr Duration kExpiryCheckInterval = 1s;
 
 }  // namespace
 
-void SnapshotForwarder::begin_snapshot(Upstream* upstream) {
-  is_in_snapshot_ = true;
+void SnapshotForwarder::begin_snapshot(Position position, Upstream* upstream) {
+  pinned_position_ = position;
   upstream_ = upstream;
   if (upstream_ == nullptr) return;
   upstream_->set_owner(*this);
@@ -75,7 +75,8 @@ void SnapshotForwarder::send_read(RoutedRequest& request) {
 }
 
 void SnapshotForwarder::end_snapshot() {
-  is_in_snapshot_ = has_timed_out_ = false;
+  pinned_position_.reset();
+  has_timed_out_ = false;
   met_bound_.reset();
   expiry_task_.reset();
   if (upstream_ == nullptr) return;

@@ -10,7 +10,8 @@ class SnapshotForwarder final : private Upstream::Owner {
   explicit SnapshotForwarder(SessionState& session) : session_(session) {}
 
   // True from begin_snapshot() to end_snapshot(), even after the connection is lost.
-  [[nodiscard]] bool is_in_snapshot() const { return is_in_snapshot_; }
+  [[nodiscard]] bool is_in_snapshot() const { return pinned_position_.has_value(); }
+  [[nodiscard]] std::optional<Position> get_pinned_position() const { return pinned_position_; }
   [[nodiscard]] Upstream* get_upstream() const { return upstream_; }
 
   // True for a read whose long WAIT is divided among several attempts, so that it can still be shortened. No later read
@@ -19,7 +20,7 @@ class SnapshotForwarder final : private Upstream::Owner {
   [[nodiscard]] bool has_divided_wait(const ReadRequest& read) const;
 
   // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
-  void begin_snapshot(Upstream* upstream);
+  void begin_snapshot(Position position, Upstream* upstream);
   void forward_read(RoutedRequest& request);
   // Requires that no read is in progress.
   void end_snapshot();
@@ -39,7 +40,7 @@ class SnapshotForwarder final : private Upstream::Owner {
 
   SessionState& session_;
   Upstream* upstream_ = nullptr;
-  bool is_in_snapshot_ = false;
+  std::optional<Position> pinned_position_;
   bool has_timed_out_ = false;
   // MAXSTALE of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
   std::optional<Duration> met_bound_;

@@ -4,6 +4,7 @@
 #include "server/session/info_reply.h"
 #include "server/session/purge_command.h"
 #include "server/session/request_queue.h"
+#include "server/session/snapshot_name.h"
 
 namespace fstore {
 namespace {
@@ -162,6 +163,10 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
     reject_request("SNAPSHOT.BEGIN cannot be nested; send SNAPSHOT.END first");
     return Wait::kNone;
   }
+  if (const auto error = check_snapshot_name(read, client_, reader_.get_session().get_pinned_position())) {
+    reject_request(error->reason, error->code);
+    return Wait::kNone;
+  }
   read.visible_prefixes = login_.get_permissions().get_readable_tables().get_prefixes();
   const bool is_answered = pending_read_ != nullptr
                                ? reader_.try_read(pending_read_->pending, pending_read_->elements,
@@ -223,8 +228,10 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
-  if (command == CommandId::kInfo)
+  if (command == CommandId::kInfo) {
+    exempt_python_client(request.arguments, client_);
     return start_operation(complete_info(produce_info(worker_, login_.get_user_name(), request.arguments.subspan(1))));
+  }
   if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
   if (command == CommandId::kQuit) final_state_ = SessionState::kClosed;
   get_reply_writer().write_status("OK");

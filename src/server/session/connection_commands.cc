@@ -90,6 +90,9 @@ Status execute_client(Arguments arguments, ClientState& client, ReplyWriter writ
     client.write_term = *term;
     writer.write_status("OK");
   } else if (is_subcommand(arguments, "SETINFO", 4)) {
+    if (is_keyword(arguments[2], "LIB-NAME") || client.library == ClientLibrary::kNone) {
+      client.library = arguments[3].starts_with("redis-py") ? ClientLibrary::kRedisPy : ClientLibrary::kOther;
+    }
     writer.write_status("OK");
   } else {
     return make_subcommand_error(arguments);

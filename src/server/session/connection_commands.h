@@ -10,9 +10,12 @@
 
 namespace fstore {
 
+enum class ClientLibrary : uint8_t { kNone, kRedisPy, kOther };
+
 struct ClientState {
   ClientId id = 0;
   Protocol protocol = Protocol::kResp2;
+  ClientLibrary library = ClientLibrary::kNone;  // Set by CLIENT SETINFO.
   std::string name;
   Term write_term = kAnyTerm;  // Set by CLIENT TERM.
 };

@@ -23,13 +23,15 @@ enum Option : uint8_t {
   kBarrier,
   kKeysOnly,
   kToken,
+  kSnapshot,
   kOptionCount
 };
 constexpr std::array<std::string_view, kOptionCount> kOptionNames = {
-    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY", "TOKEN"};
+    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY", "TOKEN", "SNAPSHOT"};
 
-constexpr unsigned kCommonOptions =
+constexpr unsigned kPositionOptions =
     1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier | 1U << kToken;
+constexpr unsigned kCommonOptions = kPositionOptions | 1U << kSnapshot;
 constexpr unsigned kListOptions = kCommonOptions | 1U << kLimit | 1U << kFrom | 1U << kPrefix;
 constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse | 1U << kKeysOnly;
 constexpr unsigned kCountOptions = kCommonOptions | 1U << kFrom | 1U << kTo | 1U << kPrefix;
@@ -53,6 +55,7 @@ Status apply_number(Option option, std::string_view text, ReadRequest& request) 
   if (option == kWait) request.options.wait_timeout = duration;
   if (option == kAfter) request.options.after = *number;
   if (option == kToken) request.options.token = *number;
+  if (option == kSnapshot) request.snapshot_position = *number;
   if (option == kLimit) request.limit = *number;
   if (option == kLimit && request.limit > kMaxRowLimit) {
     return make_error(ErrorCode::kInvalidArgument, "LIMIT {} exceeds the limit of {}", request.limit, kMaxRowLimit);
@@ -136,7 +139,7 @@ Status parse_read_request(CommandId command, Arguments arguments, ReadRequest& r
       return parse_options(arguments.subspan(1), kListOptions, request);
     default:
       request.type = Type::kBeginSnapshot;
-      return parse_options(arguments.subspan(1), kCommonOptions, request);
+      return parse_options(arguments.subspan(1), kPositionOptions, request);
   }
 }
 
