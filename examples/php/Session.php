@@ -18,11 +18,7 @@ use TypeError;
 final class Session
 {
     private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
-    /**
-     * Precedes the commands that must not reconnect, and so replaces a connection that was closed while idle.
-     * Only its reply is an integer, which reveals a late reply to an earlier command.
-     */
-    private const CONNECTION_CHECK = ['CLIENT', 'ID'];
+    private const POSITION_ERROR = '/^\w+ position=(\d+) /';
 
     /** The last $position that the database itself has reported. */
     private int $verifiedPosition = 0;
@@ -90,20 +86,17 @@ final class Session
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
         try {
-            foreach ([self::CONNECTION_CHECK, ...$commands] as $index => $command) {
+            $this->checkConnection();
+            // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
+            // timeout for the rest of a value.
+            $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
+            foreach ($commands as $command) {
                 $reply = $this->executeCommand($command);
-                // phpredis keeps a socket on which AUTH has timed out, even after close().
-                if (is_int($reply) !== ($index === 0)) {
-                    throw new RedisException('the connection had a late reply to an earlier command');
-                }
-                // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
-                // timeout for the rest of a value.
-                $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
             }
             $this->checkLastInteger($reply, $command === ['EXEC']);
             return $reply;
         } catch (Throwable $error) {
-            if (preg_match('/^\w+ position=(\d+) /', $error->getMessage(), $match)) {
+            if (preg_match(self::POSITION_ERROR, $error->getMessage(), $match)) {
                 $this->advancePosition((int) $match[1]);
             } else {
                 // This discards an open transaction. After a timeout phpredis keeps the socket, and would return the
@@ -117,6 +110,27 @@ final class Session
             if ($this->needsClose) {
                 $this->redis->close();
             }
+        }
+    }
+
+    /**
+     * Replaces a connection that was closed while idle, and fails if it has late replies to earlier commands.
+     * phpredis keeps the socket after a read timeout, and after a timeout of AUTH even despite close().
+     */
+    private function checkConnection(): void
+    {
+        $nonce = bin2hex(random_bytes(8));
+        try {
+            $reply = $this->executeCommand(['ECHO', $nonce]);
+        } catch (RedisException $error) {
+            // An error with a position, such as CONFLICT, would pass for the answer to the caller's request.
+            if (!preg_match(self::POSITION_ERROR, $error->getMessage())) {
+                throw $error;
+            }
+            $reply = null;
+        }
+        if ($reply !== $nonce) {
+            throw new RedisException('the connection had a late reply to an earlier command');
         }
     }
 

@@ -70,9 +70,13 @@ def run_with_session(port, program):
     return run_program("php", "-r", prologue + program).stdout.split()
 
 
+def answer_connection_check(connection):
+    _, encoded_nonce = connection.recv(1000).split(b"ECHO\r\n")
+    connection.sendall(encoded_nonce)
+
+
 def receive_read(connection):
-    assert b"CLIENT" in connection.recv(1000)
-    connection.sendall(b":1\r\n")
+    answer_connection_check(connection)
     return connection.recv(1000)
 
 
@@ -191,7 +195,8 @@ def test_committed_transaction_is_not_reported_as_failed(cluster, exec_reply, ec
             connection, _ = listener.accept()
         with connection:
             connection.settimeout(TIMEOUT_S)
-            for reply in filter(None, [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", b"+QUEUED\r\n", exec_reply, echo_reply]):
+            answer_connection_check(connection)
+            for reply in filter(None, [b"+OK\r\n", b"+QUEUED\r\n", b"+QUEUED\r\n", exec_reply, echo_reply]):
                 connection.recv(1000)
                 connection.sendall(reply)
         assert output.result() == expected_output.split()
@@ -214,7 +219,8 @@ def test_truncated_position_is_not_adopted(cluster, exec_reply):
         listener.settimeout(TIMEOUT_S)
         output = executor.submit(run_with_session, port, program % (LOOPBACK, port))
         with listener.accept()[0] as connection:
-            for reply in [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", exec_reply]:
+            answer_connection_check(connection)
+            for reply in [b"+OK\r\n", b"+QUEUED\r\n", exec_reply]:
                 connection.recv(1000)
                 connection.sendall(reply)
         with listener.accept()[0] as connection:
@@ -301,7 +307,8 @@ def test_timeout_inside_the_reply_of_exec_closes_the_connection(cluster, reply_s
         listener.settimeout(TIMEOUT_S)
         output = executor.submit(run_with_session, port, program)
         with listener.accept()[0] as connection:
-            for reply in [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", reply_start]:
+            answer_connection_check(connection)
+            for reply in [b"+OK\r\n", b"+QUEUED\r\n", reply_start]:
                 connection.recv(1000)
                 connection.sendall(reply)
             time.sleep(1.5)
@@ -395,3 +402,29 @@ def test_read_replaces_a_connection_that_was_closed_while_idle(cluster):
             echo $session->executeRead('ROW.GET', 'table', 'key', 'LATEST');
         """
         assert run_with_session(server.port, program) == ["1", "value"]
+
+
+@pytest.mark.parametrize("first_command", ["'ROW.PUT', 't', 'other', 1", "'TABLE.CREATE', 't'"])
+def test_read_after_two_late_replies_returns_its_own_row(cluster, first_command):
+    primary = cluster.start_primary()
+    primary.connect().call_transaction(["TABLE.CREATE", "t"], ["ROW.PUT", "t", "a", "value-a", "b", "value-b"])
+    program = f"""
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 0.01);
+        foreach ([[{first_command}], ['ROW.GET', 't', 'a']] as $command) {{
+            try {{
+                $redis->rawCommand(...$command);
+            }} catch (RedisException) {{
+            }}
+        }}
+        exec('kill -CONT {primary.popen.pid}');
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 60);
+        for ($index = 0; $index < 2; ++$index) {{
+            try {{
+                echo $session->executeRead('ROW.GET', 't', 'b'), ' ';
+            }} catch (RedisException $error) {{
+                echo str_contains($error->getMessage(), 'late reply') ? 'late ' : 'other ';
+            }}
+        }}
+    """
+    primary.pause()
+    assert run_with_session(primary.port, program) == ["late", "value-b"]
