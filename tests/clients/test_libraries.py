@@ -281,3 +281,18 @@ def test_library_leaves_a_replaced_primary_that_has_lost_the_store(cluster, driv
     sentinel = first.connect()
     wait_until(lambda: sentinel.call("SENTINEL", "MASTERS") == [], "the replaced primary names no primary")
     assert driver.wait_for_success(INCREMENT)[1] == 2
+
+
+@pytest.mark.parametrize("driver_command", ["ioredis"], indirect=True)
+def test_reconnection_does_not_end_a_snapshot_silently(cluster, driver_command):
+    cluster.start_primary().connect().write("TABLE.CREATE", "t")
+    router = start_router(cluster)
+    driver = start_driver(cluster, driver_command, "router", router)
+    client_id = driver.call(["CLIENT", "ID"])
+    position = driver.call(["SNAPSHOT.BEGIN"])[0]
+    read = ["ROW.GET", "t", "key"]
+    assert driver.call(read).code == "ERR"
+    assert driver.call([*read, "SNAPSHOT", position])[0] == position
+    assert router.connect().call("CLIENT", "KILL", "ID", client_id) == 1
+    driver.wait_for_success(read)
+    assert driver.call([*read, "SNAPSHOT", position]).code == "EXPIRED"

@@ -40,8 +40,8 @@ struct ReadRequest {
   TimePoint arrival_time;  // Read from the clock after the request was received.
   ReadOptions options;
   std::optional<Position> snapshot_position;  // Of the snapshot that the client expects its connection to have.
-  std::span<const std::string_view> rows;  // kGet and kMultiGet: table, key, table, key, ...
-  std::string_view table;                  // kScan.
+  std::span<const std::string_view> rows;     // kGet and kMultiGet: table, key, table, key, ...
+  std::string_view table;                     // kScan.
   // kScan and kListTables:
   std::string_view from;
   std::optional<std::string_view> to;

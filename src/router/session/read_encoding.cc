@@ -67,7 +67,8 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   const auto options = select_options(arguments.subspan(options_index), request.is_verbatim);
   request.argument_count = static_cast<uint32_t>(options_index + options.size());
   if (request.is_verbatim) client::append_array_header(request.bytes, request.argument_count);
-  for (const std::string_view argument : arguments.first(options_index)) client::append_argument(request.bytes, argument);
+  for (const std::string_view argument : arguments.first(options_index))
+    client::append_argument(request.bytes, argument);
   for (const std::string_view argument : options) client::append_argument(request.bytes, argument);
 }
 

@@ -26,8 +26,9 @@ enum Option : uint8_t {
   kSnapshot,
   kOptionCount
 };
-constexpr std::array<std::string_view, kOptionCount> kOptionNames = {
-    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY", "TOKEN", "SNAPSHOT"};
+constexpr std::array<std::string_view, kOptionCount> kOptionNames = {"MAXSTALE", "AFTER", "LIMIT",   "FROM", "TO",
+                                                                     "PREFIX",   "WAIT",  "LATEST",  "REV",  "BARRIER",
+                                                                     "KEYSONLY", "TOKEN", "SNAPSHOT"};
 
 constexpr unsigned kPositionOptions =
     1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier | 1U << kToken;

@@ -8,10 +8,16 @@ std::optional<SnapshotNameError> check_snapshot_name(const ReadRequest& read, co
                                                      std::optional<Position> pinned_position) {
   if (read.snapshot_position == pinned_position || read.type == ReadRequest::Type::kBeginSnapshot) return std::nullopt;
   if (read.snapshot_position) {
-    return SnapshotNameError{"EXPIRED", fmt::format("this connection has no snapshot at position {}; it has ended, or the client has reconnected", *read.snapshot_position)};
+    return SnapshotNameError{
+        "EXPIRED",
+        fmt::format("this connection has no snapshot at position {}; it has ended, or the client has reconnected",
+                    *read.snapshot_position)};
   }
   if (client.library == ClientLibrary::kNone) return std::nullopt;
-  return SnapshotNameError{"ERR", fmt::format("add SNAPSHOT {} to each read of this snapshot, because a library that sends CLIENT SETINFO may reconnect and leave the snapshot without an error", *pinned_position)};
+  return SnapshotNameError{"ERR",
+                           fmt::format("add SNAPSHOT {} to each read of this snapshot, because a library that sends "
+                                       "CLIENT SETINFO may reconnect and leave the snapshot without an error",
+                                       *pinned_position)};
 }
 
 void exempt_python_client(Arguments arguments, ClientState& client) {

@@ -15,8 +15,8 @@ struct SnapshotNameError {
 std::optional<SnapshotNameError> check_snapshot_name(const ReadRequest& read, const ClientState& client,
                                                      std::optional<Position> pinned_position);
 
-// The Python client of 0.4.0 names no snapshot, although its redis-py can announce itself. It never reconnects, so it is
-// exempt. It is recognized by the `arguments` of the INFO with which it starts each connection.
+// The Python client of 0.4.0 names no snapshot, although its redis-py can announce itself. It never reconnects, so it
+// is exempt. It is recognized by the `arguments` of the INFO with which it starts each connection.
 void exempt_python_client(Arguments arguments, ClientState& client);
 
 }  // namespace fstore
