@@ -172,14 +172,13 @@ POOL = "router/nodes/upstream_pool.cc"
 TRANSMITTED_CONDITION = "stays_open || (!is_logged_out && request.end_offset <= upstream.get_transmitted_offset())"
 # Each must fail a test of router_test.
 ROUTER_MUTATIONS: dict[str, list[Edit]] = {
-    "router-after": [
-        Edit(READS, "std::max(options.after.value_or(0), session_.position)", "options.after.value_or(0)")
-    ],
+    "router-after": [Edit(READS, "std::max(options.after.value_or(0), min_position)", "options.after.value_or(0)")],
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
+    "router-tenant-position": [Edit(DISPATCHER, "positions.get_position(read->tenants)", "0")],
     "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
     "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = checkpoint_id.value_or(checkpoint_id_);", "")],
-    "router-reply-order": [Edit(READS, "return *request.summary.position >= session_.position &&", "return")],
+    "router-reply-order": [Edit(READS, "return *request.summary.position >= get_min_position(request) &&", "return")],
     "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request.options);", "")],
     "router-barrier-until-delivery": [
         Edit(READS, "  attempt.wait_timeout =", "has_delivered_read_ = true; attempt.wait_timeout =")
@@ -220,7 +219,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
         Edit(
             "router/session/snapshot_forwarder.cc",
             'record_rare_branch("router lost a snapshot");',
-            "is_in_snapshot_ = false;",
+            "pinned_position_.reset();",
         )
     ],
     "router-pool-per-user": [

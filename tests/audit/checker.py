@@ -54,6 +54,17 @@ class Checker:
             replies = [each for each in operations if each.node_port == port]
             self._node_positions[port] = RunningMaximum((each.reply_time, each.position) for each in replies)
             self._node_checkpoints[port] = RunningMaximum((each.reply_time, each.checkpoint_id) for each in replies)
+        routed = defaultdict(list)
+        for operation in filter(self._is_routed, operations):
+            for tenant in operation.request.get_tenants():
+                routed[operation.node_port, tenant].append(operation)
+        self._tenant_positions = {
+            key: (
+                RunningMaximum((each.send_time, each.position) for each in replies),
+                RunningMaximum((each.reply_time, each.position) for each in replies),
+            )
+            for key, replies in routed.items()
+        }
 
     def check_history(self) -> Verdict:
         connections = defaultdict(list)
@@ -148,6 +159,8 @@ class Checker:
                 self._check_node_order(operation)
                 self._verdict.require_minimum("node_order", operation.position, served_position, operation)
                 served_position = operation.position
+            if begin is None and request.kind == "read" and self._is_routed(operation):
+                self._check_tenant_order(operation, operations[0].send_time)
             if request.kind == "info":
                 continue
             self._verdict.require_minimum("session_order", operation.position, position, operation)
@@ -174,6 +187,14 @@ class Checker:
             self._verdict.record_check("snapshot_position", is_pinned, operation, str(begin))
             is_live = operation.send_time <= begin.reply_time + SNAPSHOT_TIMEOUT_S
             self._verdict.record_check("snapshot_lifetime", is_live, operation, "EXPIRED")
+
+    def _check_tenant_order(self, operation: Operation, connection_time: float) -> None:
+        """A router forgets its positions in a restart, so only the requests sent after `connection_time` count."""
+        for tenant in operation.request.get_tenants():
+            by_send_time, by_reply_time = self._tenant_positions[operation.node_port, tenant]
+            minimum = by_reply_time.get_position(operation.send_time)
+            if minimum > by_send_time.get_position(connection_time):
+                self._verdict.require_minimum("tenant_order", operation.position or 0, minimum, operation)
 
     def _check_node_order(self, operation: Operation) -> None:
         """A node keeps its port across restarts."""

@@ -55,6 +55,18 @@ class Request:
     def kind(self) -> Kind:
         return KIND_BY_COMMAND.get(self.commands[0][0], "write")
 
+    def get_tenants(self) -> set[bytes]:
+        """Returns the tenants of the tables that the commands name."""
+        tables: list[bytes] = []
+        for name, *arguments in self.commands:
+            if name == "ROW.MGET":
+                tables += arguments[1::2]
+            elif name.startswith("ROW."):
+                tables += arguments[:1]
+            elif name.startswith("TABLE.") and name != "TABLE.LIST":
+                tables += arguments
+        return {table.partition(b":")[0] for table in tables}
+
     def encode_commands(self) -> list[bytes]:
         if self.is_transaction:
             return [encode_command(command) for command in [("MULTI",), *self.commands, ("EXEC",)]]

@@ -165,3 +165,15 @@ def test_planted_violation_is_detected(name, changes, expected_check):
     if name == "fence":  # No position is left for the indeterminate write whose rows the scans return.
         operations["scan"].position = operations["second_scan"].position = 4
     assert expected_check in list_violated_checks(operations)
+
+
+@pytest.mark.parametrize(("table", "is_violation"), [(b"a:stock", True), (b"b:orders", False)])
+def test_routed_read_below_another_connections_write_of_its_tenant_is_detected(table, is_violation):
+    get = Request([("ROW.GET", b"a:orders", b"key")])
+    operations = [
+        Operation(get, None, 9, "reader", 0, 1, "OK", 1),
+        Operation(Request([("ROW.DEL", table, b"key")]), None, 9, "writer", 2, 3, "OK", 2),
+        Operation(get, None, 9, "reader", 4, 5, "OK", 1),
+    ]
+    verdict = Checker(History(operations, router_ports={9})).check_history()
+    assert list(verdict.violations) == ["tenant_order"] * is_violation

@@ -90,7 +90,7 @@ def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
 def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
     audit_type = LongRouterAudit if pytestconfig.getoption("--long") else RouterAudit
     audit = audit_type(cluster, pytestconfig.getoption("--seed"))
-    run_audit(audit, cluster, pytestconfig, ["rights", "switchover", "snapshot_position"])
+    run_audit(audit, cluster, pytestconfig, ["rights", "switchover", "snapshot_position", "tenant_order"])
     print("highest counters", audit.highest_counters)
     if not pytestconfig.getoption("--long"):  # One failure of the primary may find no routed write in flight.
         del audit.highest_counters["writes_indeterminate_total"]

@@ -39,7 +39,9 @@ class DeliveredPositions {
   void clear_positions();
 
  private:
-  std::vector<std::atomic<Position>> tenant_positions_{size_t{1} << (8 * sizeof(TenantSet::Index))};
+  static constexpr size_t kIndexCount = size_t{1} << (8 * sizeof(TenantSet::Index));
+
+  std::vector<std::atomic<Position>> tenant_positions_ = std::vector<std::atomic<Position>>(kIndexCount);
   std::atomic<Position> common_position_ = 0;  // Of the replies for all tenants.
   std::atomic<Position> highest_position_ = 0;
 };

@@ -25,7 +25,7 @@ class TrustRegistry {
   // Empty until a chain has started, and constant afterwards.
   [[nodiscard]] std::string get_database_id() const;
 
-  Signal chain_started;  // The processes of the previous chain are no longer trusted.
+  Signal chain_started;                    // The processes of the previous chain are no longer trusted.
   DeliveredPositions delivered_positions;  // Of the trusted processes' history.
 
  private:
@@ -40,7 +40,7 @@ class TrustRegistry {
   // A process was trusted without a link at `time`, so its history may lack the positions delivered before.
   struct UnlinkedStart {
     TimePoint time;
-    Position delivered_position = 0;
+    Position delivered_position;
   };
 
   void reconcile_positions(const NodeReport& report, bool was_linked) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -6,7 +6,6 @@
 #include "router/session/read_encoding.h"
 #include "router/session/reply_freshness.h"
 #include "runtime/base/coverage.h"
-#include "storage/format/root.h"
 
 namespace fstore::router {
 namespace {
@@ -190,9 +189,8 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
   }
   ReadOptions options = request.options;
   const Position min_position = get_min_position(request);
-  // A copy must still see a token that it does not contain. Nodes that lack TOKEN never have such positions.
-  if (options.token == 0 && options.after > Position{0} && options.after < min_position &&
-      min_position >= kMinCopyPositionGap) {
+  // The node must still see a token that its history does not contain.
+  if (options.token == 0 && options.after > Position{0} && options.after < min_position) {
     options.token = *options.after;
   }
   options.after = std::max(options.after.value_or(0), min_position);
@@ -326,7 +324,8 @@ Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Ba
   if (is_behind && position == request.tenant_position && (alternative == nullptr || !alternative->is_healthy())) {
     const Backend* primary = context_.directory.get_primary();
     alternative = primary != nullptr ? find_alternative(request, request.tried_nodes | ~primary->get_mask()) : nullptr;
-    if (alternative == nullptr || !alternative->is_healthy()) alternative = find_alternative(request, request.tried_nodes);
+    if (alternative == nullptr || !alternative->is_healthy())
+      alternative = find_alternative(request, request.tried_nodes);
   }
   if (alternative == nullptr || !alternative->is_healthy()) return nullptr;
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
@@ -490,8 +489,8 @@ std::optional<std::string_view> ReadForwarder::check_discarded_reply(RoutedReque
     return "-BEHIND no reachable node has adopted the checkpoint of this connection\r\n";
   }
   // Replies age in transit under overload, which the repetition of a whole pipeline would multiply.
-  const bool is_unaffordable =
-      request.was_stale_on_arrival && *request.summary.position >= get_min_position(request) && !can_afford_repeat(request);
+  const bool is_unaffordable = request.was_stale_on_arrival && *request.summary.position >= get_min_position(request) &&
+                               !can_afford_repeat(request);
   if (request.type != RequestType::kPinnedRead && !is_unaffordable && ++request.discard_count < kMaxDiscardCount) {
     return std::nullopt;
   }

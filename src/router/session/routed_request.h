@@ -56,7 +56,7 @@ struct RequestFields {
   BackendMask tried_nodes = 0;
   BackendMask lost_nodes = 0;  // Those of `tried_nodes` whose connection was lost.
   ReadOptions options;
-  Position tenant_position = 0;  // The highest that the router had delivered for `tenants` at the start.
+  Position tenant_position = 0;            // The highest that the router had delivered for `tenants` at the start.
   TimePoint start_time;                    // When it entered the pipeline.
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.

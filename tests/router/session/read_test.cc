@@ -26,7 +26,7 @@ TEST_F(RouterReadTest, AddsTheHighestPositionOfAnyReplyAsAfter) {
     send_reply(take_request(), reply);
     send_commands("ROW.GET t next AFTER 3");
     const Forwarded read = take_request();
-    EXPECT_EQ(read.text, fmt::format("ROW.GET t next AFTER {}", position));
+    EXPECT_EQ(read.text, fmt::format("ROW.GET t next AFTER {} TOKEN 3", position));
     send_reply(read, "-NOPERM\r\n");
   }
   send_commands("ROW.SCAN t FROM AFTER AFTER 20 WAIT 7 LATEST PREFIX WAIT REV");
