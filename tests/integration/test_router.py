@@ -236,19 +236,21 @@ def test_new_login_inside_a_snapshot_ends_noauth(secure, reads_before_login):
     assert client.read_latest("ROW.GET", "shop1:orders", "key") is None
 
 
-@pytest.mark.parametrize(
-    "rights",
-    [
-        "write=shop1:carts*",
-        pytest.param("write=shop1:*", marks=pytest.mark.xfail(reason="no node has a routed transaction before EXEC")),
-    ],
-)
-def test_change_of_rights_aborts_an_open_transaction(secure, rights):
-    primary, client = connect_routed_user(secure)
-    assert client.call("MULTI") == "OK"
-    for table in ("shop1:carts", "shop1:orders"):
-        assert client.call("ROW.PUT", table, "key", "value") == "QUEUED"
+@pytest.mark.parametrize(("rights", "expected_code"), [("write=shop1:carts*", "EXECABORT"), ("write=shop1:*", None)])
+def test_transaction_needs_the_rights_at_its_exec(secure, rights, expected_code):
+    primary, routed_client = connect_routed_user(secure)
+    routed_client.write("TABLE.CREATE", "shop1:carts2")
+    transactions = [
+        (routed_client, ["ROW.PUT", "shop1:orders", "key", "value"]),
+        (secure.connect(primary.port, "shop1"), ["ROW.PUT", "shop1:orders", "key", "value"]),
+        (secure.connect(primary.port, "shop1"), ["TABLE.RENAME", "shop1:carts2", "shop1:renamed"]),
+    ]
+    for client, command in transactions:
+        assert client.call("MULTI") == "OK"
+        assert client.call("ROW.PUT", "shop1:carts", "key", "value", "key2", "value") == "QUEUED"
+        assert client.call(*command) == "QUEUED"
     secure.set_rights("shop1", rights)
     wait_for_log(primary, "reloaded the users")
-    client.expect_error("EXECABORT", "EXEC")
-    client.write("ROW.CAS", "shop1:carts", "key", "ABSENT", "DEL")
+    assert [get_error_code(client.call("EXEC")) for client, _ in transactions] == [expected_code] * 3
+    value = secure.connect(primary.port, "admin").read_latest("ROW.GET", "shop1:carts", "key")
+    assert value == (None if expected_code else b"value")

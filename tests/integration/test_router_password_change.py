@@ -68,7 +68,6 @@ def test_pipelined_large_writes_of_a_new_login_commit(cluster):
         assert [get_error_code(reply) for reply in replies] == [None] * 5
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the router cannot tell a revoked login from an older pooled one")
 def test_snapshot_with_a_replaced_password_gets_noauth(servers):
     connect_client, set_password = servers
     client = connect_client()

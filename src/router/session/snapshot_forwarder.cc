@@ -20,6 +20,7 @@ constexpr Duration kExpiryCheckInterval = 1s;
 
 void SnapshotForwarder::begin_snapshot(Position position, Upstream* upstream) {
   pinned_position_ = position;
+  login_time_ = session_.login_time;
   upstream_ = upstream;
   if (upstream_ == nullptr) return;
   upstream_->set_owner(*this);
@@ -103,8 +104,11 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
     return send_read(request);
   }
   // The client has logged in again, but the snapshot's connection has not.
-  if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
+  if (is_error(reply, "NOAUTH") && session_.login_time != login_time_ && session_.is_rejection_outdated(upstream)) {
+    reply = kExpiredReply;
+  }
   request.summary = summarize_reply(reply);
+  if (request.summary.position) login_time_ = session_.login_time;
   if (!request.is_verbatim || is_error(reply, "STALE")) {
     met_bound_ = request.summary.position ? request.options.max_staleness : std::nullopt;
   }

@@ -41,6 +41,7 @@ class SnapshotForwarder final : private Upstream::Owner {
   SessionState& session_;
   Upstream* upstream_ = nullptr;
   std::optional<Position> pinned_position_;
+  TimePoint login_time_;  // That of the session when the node last accepted a read of the snapshot.
   bool has_timed_out_ = false;
   // MAXSTALE of the last read with a divided WAIT, if it has succeeded and no later read has got STALE.
   std::optional<Duration> met_bound_;

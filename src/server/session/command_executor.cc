@@ -138,8 +138,7 @@ bool CommandExecutor::refresh_login() {
   if (!login_.refresh_user()) return false;
   if (!writer_.is_in_transaction()) return true;
   if (login_.is_authenticated()) {
-    writer_.abort_transaction();  // Its queued commands were checked against the previous rights.
-    writer_.update_memory();
+    writer_.record_rights_change();
   } else {
     // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
     close_session("Authentication required; the user changed during MULTI, and nothing was applied.", "NOAUTH");
@@ -181,6 +180,7 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
 Wait CommandExecutor::execute_write(const Request& request) {
   const Command& command = *request.command;
   if (command.group == CommandGroup::kTransaction) {
+    if (command.id == CommandId::kExec) writer_.authorize_transaction(login_.get_permissions());
     reject_if_failed(writer_.execute_transaction_command(command, request.read.arrival_time, get_reply_writer()));
   } else if (reader_.get_session().is_in_snapshot()) {
     reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));

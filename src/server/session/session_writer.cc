@@ -78,6 +78,10 @@ void SessionWriter::abort_transaction() {
   if (multi_) *multi_ = {.is_aborted = true};
 }
 
+void SessionWriter::authorize_transaction(const Permissions& permissions) {
+  if (multi_ && multi_->have_rights_changed && !multi_->builder.is_permitted(permissions)) abort_transaction();
+}
+
 void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count,
                                  TimePoint arrival_time) {
   worker_.counters.writes.increment();

@@ -34,6 +34,10 @@ class SessionWriter {
   [[nodiscard]] bool is_in_transaction() const { return multi_ != nullptr; }
   // Makes the EXEC of an open transaction fail.
   void abort_transaction();
+  // For an open transaction, whose queued commands were checked against the previous rights.
+  void record_rights_change() { multi_->have_rights_changed = true; }
+  // Precedes EXEC. Aborts an open transaction that has a command which `permissions` no longer allow.
+  void authorize_transaction(const Permissions& permissions);
 
   PendingWrites& get_pending_writes() { return writes_; }
   [[nodiscard]] const PendingWrites& get_pending_writes() const { return writes_; }
@@ -52,6 +56,7 @@ class SessionWriter {
   struct Multi {
     TransactionBuilder builder;
     bool is_aborted = false;
+    bool have_rights_changed = false;
   };
 
   [[nodiscard]] size_t get_memory_bytes() const;

@@ -2,6 +2,7 @@
 
 #include "cluster/primary/condition.h"
 #include "server/resp/reply_writer.h"
+#include "server/session/authorization.h"
 #include "server/session/lease_commands.h"
 #include "storage/format/coding.h"
 
@@ -83,7 +84,20 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
   }
 }
 
+bool TransactionBuilder::is_permitted(const Permissions& permissions) const {
+  const auto allows_command = [&](const Command* command) {
+    return check_permissions(*command, {}, permissions).has_value();
+  };
+  const auto allows_mutation = [&](const Mutation& mutation) {
+    if (mutation.type >= Mutation::Type::kChangeLease || mutation.table.empty()) return true;
+    return permissions.can_write(mutation.table) &&
+           (mutation.type != Mutation::Type::kRenameTable || permissions.can_write(mutation.value));
+  };
+  return std::ranges::all_of(lease_commands_, allows_command) && std::ranges::all_of(mutations_, allows_mutation);
+}
+
 Status TransactionBuilder::add_lease_command(const Command& command, Arguments arguments) {
+  if (std::ranges::count(lease_commands_, &command) == 0) lease_commands_.push_back(&command);
   Result<Transaction> mutations = parse_lease_command(command, arguments);
   FSTORE_RETURN_IF_ERROR(mutations);
   for (Mutation& mutation : *mutations) FSTORE_RETURN_IF_ERROR(append_mutation(std::move(mutation)));

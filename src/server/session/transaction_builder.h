@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/primary/write.h"
+#include "server/auth/permissions.h"
 #include "server/session/commands.h"
 
 namespace fstore {
@@ -20,6 +21,8 @@ class TransactionBuilder {
   // incomplete and must not be submitted.
   Status add_command(const Command& command, Arguments arguments);
 
+  // True if `permissions` allow every command that was added.
+  [[nodiscard]] bool is_permitted(const Permissions& permissions) const;
   [[nodiscard]] size_t get_command_count() const { return command_count_; }
   // Includes what the primary needs to validate the transaction, and the reply.
   [[nodiscard]] size_t get_memory_bytes() const { return memory_bytes_; }
@@ -37,6 +40,7 @@ class TransactionBuilder {
   Status append_mutation(Mutation mutation);
 
   Transaction mutations_;
+  std::vector<const Command*> lease_commands_;  // Without duplicates. Their rights do not depend on a table.
   size_t command_count_ = 0;
   size_t argument_bytes_ = 0;
   size_t memory_bytes_ = 0;
