@@ -175,7 +175,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-after": [Edit(READS, "std::max(options.after.value_or(0), min_position)", "options.after.value_or(0)")],
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
-    "router-tenant-position": [Edit(DISPATCHER, "positions.get_position(read->tenants)", "0")],
+    "router-tenant-position": [Edit(READS, "positions.get_position(request.tenants)", "0")],
     "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
     "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = checkpoint_id.value_or(checkpoint_id_);", "")],
     "router-reply-order": [Edit(READS, "return *request.summary.position >= get_min_position(request) &&", "return")],

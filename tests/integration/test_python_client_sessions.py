@@ -107,12 +107,16 @@ def test_write_that_the_error_of_a_signal_handler_interrupts_is_not_sent_again(c
     assert primary.has_info(writes_total=1)
 
 
-def test_snapshot_rejects_a_reply_at_another_position(primary, table):
+@pytest.mark.parametrize("is_named", [True, False])
+def test_snapshot_rejects_a_reply_at_another_position(primary, table, is_named):
     with create_client(primary) as client, (session := client.create_session()).open_snapshot() as snapshot:
         snapshot._connection.execute([("SNAPSHOT.END",)])
         session.put(table, "key", "new")
+        if not is_named:
+            snapshot._name_option = ()  # As with a server of 0.4.0.
+        message = "EXPIRED" if is_named else f"expected {snapshot.position}"
         for name in [table, table + "-missing"]:
-            with pytest.raises(fstore.SnapshotLostError, match=f"expected {snapshot.position}"):
+            with pytest.raises(fstore.SnapshotLostError, match=message):
                 snapshot.get(name, "key")
 
 

@@ -39,10 +39,15 @@ Position DeliveredPositions::get_position(const TenantSet& tenants) const {
   return position;
 }
 
-void DeliveredPositions::clear_positions() {
-  highest_position_ = 0;
-  common_position_ = 0;
-  for (std::atomic<Position>& position : tenant_positions_) position = 0;
+void DeliveredPositions::replace_positions(Position position, bool is_rollback) {
+  if (is_rollback) {
+    highest_position_ = 0;
+    common_position_ = 0;
+    for (std::atomic<Position>& entry : tenant_positions_) entry = 0;
+  }
+  raise_position(highest_position_, position);
+  raise_position(common_position_, position);
+  ++generation_;
 }
 
 }  // namespace fstore::router

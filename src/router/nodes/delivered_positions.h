@@ -36,7 +36,11 @@ class DeliveredPositions {
   void record_position(const TenantSet& tenants, Position position);
   [[nodiscard]] Position get_position(const TenantSet& tenants) const;
   [[nodiscard]] Position get_highest_position() const { return highest_position_; }
-  void clear_positions();
+  // Gives all tenants `position`, which is from a history that may lack the earlier ones. Higher positions are kept
+  // unless `is_rollback`.
+  void replace_positions(Position position, bool is_rollback);
+  // Changes after each replace_positions(), and is never 0.
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
 
  private:
   static constexpr size_t kIndexCount = size_t{1} << (8 * sizeof(TenantSet::Index));
@@ -44,6 +48,7 @@ class DeliveredPositions {
   std::vector<std::atomic<Position>> tenant_positions_ = std::vector<std::atomic<Position>>(kIndexCount);
   std::atomic<Position> common_position_ = 0;  // Of the replies for all tenants.
   std::atomic<Position> highest_position_ = 0;
+  std::atomic<uint64_t> generation_ = 1;
 };
 
 }  // namespace fstore::router

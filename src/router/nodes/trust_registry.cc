@@ -47,18 +47,17 @@ bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain
   return true;
 }
 
-// After a rollback of the store, the positions of the previous history would make reads fail without end. A report with
-// a later proof has every write of the present history, so its position replaces them.
+// After a rollback of the store, the positions of the previous history would make reads fail without end. The newest
+// primary, or a node with a later proof, has every write of the present history, so its position replaces them.
 void TrustRegistry::reconcile_positions(const NodeReport& report, bool was_linked) {
   if (const Position position = delivered_positions.get_highest_position(); !was_linked && position != 0) {
     unlinked_start_ = {get_current_time(), position};
   }
-  if (!unlinked_start_ || !report.is_serving || report.get_proof_time() < unlinked_start_->time) return;
-  if (report.position < unlinked_start_->delivered_position) delivered_positions.clear_positions();
+  if (!unlinked_start_ || !report.is_serving) return;
+  const bool is_newest_primary = report.is_primary && report.term == term_;
+  if (!is_newest_primary && report.get_proof_time() < unlinked_start_->time) return;
+  delivered_positions.replace_positions(report.position, report.position < unlinked_start_->delivered_position);
   unlinked_start_.reset();
-  TenantSet tenants;
-  tenants.add_all_tenants();
-  delivered_positions.record_position(tenants, report.position);
 }
 
 void TrustRegistry::record_exit(NodeId node_id) {

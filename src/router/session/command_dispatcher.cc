@@ -77,9 +77,6 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   read->is_verbatim = is_verbatim;
   store_read(request.arguments, request.read, session_.context.affinities, *read);
   add_read_tenants(request.read, get_tenant_rule(), read->tenants);
-  const DeliveredPositions& positions = session_.context.delivered_positions;
-  if (type == RequestType::kRead) read->tenant_position = positions.get_position(read->tenants);
-  if (type == RequestType::kSnapshotBegin) read->tenant_position = positions.get_highest_position();
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
   is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
   pipeline_.update_memory(*read);

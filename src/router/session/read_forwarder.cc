@@ -132,6 +132,15 @@ LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, cons
   return needs_proof ? LatencyClass::kProof : request.latency_class;
 }
 
+bool ReadForwarder::update_tenant_position(RoutedRequest& request) const {
+  const DeliveredPositions& positions = context_.delivered_positions;
+  const uint64_t generation = positions.get_generation();
+  if (std::exchange(request.position_generation, generation) == generation) return false;
+  request.tenant_position = request.type == RequestType::kSnapshotBegin ? positions.get_highest_position()
+                                                                        : positions.get_position(request.tenants);
+  return true;
+}
+
 void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
   add_attempt(request, find_or_acquire_upstream(request, node));
 }
@@ -188,6 +197,7 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
     return;
   }
   ReadOptions options = request.options;
+  update_tenant_position(request);
   const Position min_position = get_min_position(request);
   // The node must still see a token that its history does not contain.
   if (options.token == 0 && options.after > Position{0} && options.after < min_position) {
@@ -273,6 +283,8 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
     send_request(request, *alternative);
     return true;
   }
+  // The attempt may have required a position of a history that has been replaced since.
+  if ((is_error(reply, "BEHIND") || is_error(reply, "DIVERGED")) && update_tenant_position(request)) return true;
   const bool has_waited = ReadWaits::is_wait_refusal(reply);
   // Another node would give a tenant more than its limit.
   const bool is_overloaded = is_error(reply, "UNAVAILABLE") && !is_error(reply, "UNAVAILABLE tenant ");

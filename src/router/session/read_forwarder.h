@@ -76,6 +76,8 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
   [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
 
+  // Returns false if the `tenant_position` of `request` is set and still valid.
+  bool update_tenant_position(RoutedRequest& request) const;
   void send_request(RoutedRequest& request, Backend& node);
   void add_attempt(RoutedRequest& request, Upstream& upstream);
   // Also sends the requests of `upstream` on a further connection to `node`. The earlier attempts continue.

@@ -56,7 +56,8 @@ struct RequestFields {
   BackendMask tried_nodes = 0;
   BackendMask lost_nodes = 0;  // Those of `tried_nodes` whose connection was lost.
   ReadOptions options;
-  Position tenant_position = 0;            // The highest that the router had delivered for `tenants` at the start.
+  Position tenant_position = 0;            // The highest delivered for `tenants` before the first attempt.
+  uint64_t position_generation = 0;        // Of DeliveredPositions, when `tenant_position` was read.
   TimePoint start_time;                    // When it entered the pipeline.
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.

@@ -117,6 +117,20 @@ TEST_F(RouterTenantPositionTest, RollbackOfTheStoreLowersThePositions) {
   EXPECT_EQ(get_required_position("TABLE.LIST"), 15);
 }
 
+TEST_F(RouterTenantPositionTest, ReadThatRequiredAReplacedPositionIsRepeated) {
+  for (const char* refusal : {"-BEHIND\r\n", "-DIVERGED\r\n"}) {
+    complete_request("ROW.PUT a:t k v", ":20\r\n");
+    const std::shared_ptr<Peer> reader = connect_client();
+    send_commands("ROW.GET a:t k AFTER 0", reader.get());
+    process_.trust.delivered_positions.replace_positions(15, true);
+    send_reply(take_request(), refusal);
+    const Forwarded repeat = take_request();
+    EXPECT_EQ(repeat.text, "ROW.GET a:t k AFTER 15");
+    send_reply(repeat, make_row_reply(15));
+    EXPECT_EQ(reader->input, make_row_reply(15));
+  }
+}
+
 // Position 20 may be in a gap of the new history, for which a node replies DIVERGED.
 TEST_F(RouterTenantPositionTest, RestartOfAllNodesReplacesThePositionsWithAReportedOne) {
   complete_request("ROW.PUT a:t k v", ":20\r\n");
