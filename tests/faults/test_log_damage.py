@@ -215,6 +215,27 @@ def test_follower_that_applied_a_damaged_segment_takes_over_from_a_restarted_pri
 
 
 @pytest.mark.parametrize("lost_count", [1, 20])
+def test_successor_restores_lost_last_segments_from_a_follower(cluster, lost_count):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    follower = cluster.start_follower()
+    write_rows(primary, lost_count)
+    assert count_rows(follower) == lost_count
+
+    def read_node_lists():
+        return b"".join(map(cluster.store.get_object, cluster.store.list_objects("nodes")))
+
+    wait_until(lambda: follower.address.encode() in read_node_lists(), "the store lists the follower")
+    primary.kill()
+    for key in list_first_term(cluster)[1:]:
+        cluster.store.delete_object(key)
+
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write("ROW.PUT", "t", "later", "value")
+    assert count_rows(successor) == lost_count + 1
+    assert count_rows(follower) == lost_count + 1
+
+
+@pytest.mark.parametrize("lost_count", [1, 20])
 def test_follower_does_not_combine_lost_last_segments_with_the_next_term(cluster, lost_count):
     primary = cluster.start_primary(**NO_CHECKPOINTS)
     follower = cluster.start_follower()
@@ -225,7 +246,9 @@ def test_follower_does_not_combine_lost_last_segments_with_the_next_term(cluster
     for key in lost_keys:
         cluster.store.delete_object(key)
 
+    follower.pause()  # The successor would restore the segments from it.
     successor = cluster.start_primary(**NO_CHECKPOINTS)
+    follower.resume()
     wait_until(lambda: "object 'log/" in follower.read_log(), "the follower names the damage")
     for key in ("a", "b", "c"):
         successor.connect().write("ROW.PUT", "t", key, "value")

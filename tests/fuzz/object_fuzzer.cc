@@ -1,5 +1,6 @@
 // Decodes the input as each stored object and replication message, under a valid checksum, and as an object key.
 #include "cluster/replication/messages.h"
+#include "cluster/store_log/tail_messages.h"
 #include "storage/format/catalog.h"
 #include "storage/format/log_segment.h"
 #include "storage/format/pack.h"
@@ -41,7 +42,9 @@ void fuzz_object(std::string_view payload) {
 }
 
 void fuzz_messages(std::string_view payload) {
-  for (const auto& types : {FollowerMessages::list_types(), PrimaryMessages::list_types(), {Subscribe::kType}}) {
+  using OtherMessages = MessageSet<Subscribe, TailRequest, TailReply>;
+  for (const auto& types :
+       {FollowerMessages::list_types(), PrimaryMessages::list_types(), OtherMessages::list_types()}) {
     for (const MessageType type : types) {
       std::string bytes = begin_envelope(static_cast<ObjectType>(type)).append(payload);
       finish_envelope(bytes);
@@ -49,7 +52,7 @@ void fuzz_messages(std::string_view payload) {
         const SharedBytes encoded = encode_message(message);
         FSTORE_CHECK(*encode_message(decode_message<Message>(*encoded).value()) == *encoded);
       };
-      static_cast<void>(MessageSet<Subscribe>::dispatch_message(bytes, use_message));
+      static_cast<void>(OtherMessages::dispatch_message(bytes, use_message));
       static_cast<void>(FollowerMessages::dispatch_message(bytes, use_message));
       static_cast<void>(PrimaryMessages::dispatch_message(bytes, use_message));
     }

@@ -9,6 +9,8 @@
 #include "cluster/membership/catalog_follower.h"
 #include "cluster/membership/miss_throttle.h"
 #include "cluster/primary/failure_detector.h"
+#include "cluster/store_log/tail_messages.h"
+#include "cluster/store_log/tail_recovery.h"
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
@@ -18,6 +20,7 @@
 namespace fstore {
 namespace {
 
+constexpr Duration kFirstMessageTimeout = 5s;
 constexpr Duration kReclaimInterval = 20ms;
 constexpr int kReclaimsPerCapacityAdjustment = 5;
 constexpr Duration kDrainPollInterval = 5ms;
@@ -95,6 +98,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                engine_,
                adopter_,
                freshness_,
+               recent_segments_,
                client_memory_,
                shared_cache_.get_coordinator_client(),
                options_.role == StartupRole::kCacheOnly,
@@ -124,6 +128,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
 void Node::start() {
   environment_.control.post([this] {
     control_tasks_.spawn(record_verified_primaries());
+    control_tasks_.spawn(recent_segments_.drop_checkpointed_segments(roots_));
     control_tasks_.spawn(run_roles());
   });
   peer_source_.start();
@@ -322,7 +327,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
   Result<Leadership> leadership =
-      co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
+      co_await take_over(replica_, environment_.transport, tailer_, *current, options_.advertise_address, random_(),
                          publisher_->get_pending_seal(), reported_end, has_primary_recovered);
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
   if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
@@ -545,7 +550,17 @@ Task<> Node::finish_writes(Promise<Status> promise) {
 }
 
 void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
-  if (publisher_) publisher_->add_subscriber(std::move(channel));
+  control_tasks_.spawn(dispatch_channel(std::move(channel)));
+}
+
+Task<> Node::dispatch_channel(std::unique_ptr<Channel> channel) {
+  const Result<SharedBytes> message = co_await channel->receive_message(kFirstMessageTimeout);
+  if (!message) co_return;
+  if (has_message_type<TailRequest>(**message)) {
+    co_await answer_tail_request(replica_, std::move(channel), *message);
+  } else if (publisher_) {
+    publisher_->add_subscriber(std::move(channel), *message);
+  }
 }
 
 std::vector<SubscriberInfo> Node::list_subscribers() const {

@@ -121,6 +121,8 @@ class Node final : public NodeApi {
   Task<> wait_for_promotion(Promise<Status> promise);
   Task<> finish_writes(Promise<Status> promise);
   Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
+  // Passes the channel to the component that its first message is for.
+  Task<> dispatch_channel(std::unique_ptr<Channel> channel);
   Task<> record_verified_primaries();
   Task<> reclaim_memory();
   Task<> refuse_write(Promise<WriteResult> promise, TimePoint start_time);
@@ -145,6 +147,7 @@ class Node final : public NodeApi {
   Engine engine_;
   Adopter adopter_;
   FreshnessSchedule freshness_;
+  RecentSegments recent_segments_;
   Replica replica_;
   std::atomic<bool> is_primary_ = false;
   Prewarmer prewarmer_;

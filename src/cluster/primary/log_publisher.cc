@@ -30,8 +30,8 @@ LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder
   tasks_.spawn(send_roots());
 }
 
-void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel) {
-  tasks_.spawn(serve_subscriber(std::move(channel)));
+void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message) {
+  tasks_.spawn(serve_subscriber(std::move(channel), std::move(first_message)));
 }
 
 bool LogPublisher::has_subscriber(std::string_view address) const {
@@ -62,10 +62,8 @@ void LogPublisher::publish_segment(const Segment& segment) {
   }
 }
 
-Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
-  const Result<SharedBytes> message = co_await channel->receive_message(kSubscriberTimeout);
-  if (!message) co_return;
-  const Result<Subscribe> subscribe = decode_message<Subscribe>(**message);
+Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message) {
+  const Result<Subscribe> subscribe = decode_message<Subscribe>(*first_message);
   if (!subscribe || subscribe->database_id != replica_.roots.get_newest_root()->database_id) co_return;
 
   const auto entry = subscribers_.insert(subscribers_.end(), std::make_shared<Subscriber>());

@@ -21,7 +21,7 @@ class LogPublisher {
  public:
   LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term, const MembershipOptions& membership);
 
-  void add_subscriber(std::unique_ptr<Channel> channel);
+  void add_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message);
   // These two count only subscribers whose stream has started, which excludes those that use a copy of the store.
   [[nodiscard]] bool has_subscriber(std::string_view address) const;
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
@@ -60,7 +60,7 @@ class LogPublisher {
     }
   };
 
-  Task<> serve_subscriber(std::unique_ptr<Channel> channel);
+  Task<> serve_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message);
   Task<Status> receive_messages(Subscriber& subscriber);
   static void handle_message(Subscriber& subscriber, const Hello& hello) { subscriber.hello = hello; }
   void handle_message(Subscriber& subscriber, const ChallengeRequest& request);

@@ -115,7 +115,7 @@ Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {
 
 void Primary::commit_segment(const Segment& segment) {
   last_commit_time_ = get_current_time();
-  FSTORE_CHECK(replica_.engine.apply_segment(segment));
+  FSTORE_CHECK(apply_segment(replica_, segment));
   sequencer_.reply_to_committed_writes();
 }
 

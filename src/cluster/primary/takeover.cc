@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "cluster/store_log/tail_recovery.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
@@ -85,8 +86,8 @@ Task<> detect_stalled_step(Root claim, std::function<void()> on_stall) {
 
 }  // namespace
 
-Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
-                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
+Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport, LogTailer& tailer, StoredRoot current,
+                                   std::string address, uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
                                    std::optional<ReportedLogEnd> reported_end,
                                    std::function<bool()> should_abandon_claim) {
   Root claim = current.root;
@@ -100,6 +101,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
   }
   if (!claim.location.empty()) claim.location = location;
+  TailRecovery recovery(replica, transport, claim);
   Result<StoredRoot> claimed =
       co_await replica.roots.replace_root(std::move(current), std::move(claim), std::move(should_abandon_claim));
   if (!claimed) record_rare_branch("candidate lost the root update");
@@ -108,6 +110,8 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   if (reported_end && (reported_end->term + 1 != term || get_current_time() >= reported_end->expiry_time)) {
     reported_end.reset();
   }
+  // The nodes that a duplicate lists are those of its original.
+  if (!is_duplicate) recovery.query_nodes(predecessor_address);
 
   const SharedBytes seal = share_bytes(encode_object(Seal()));
   Backoff backoff;
@@ -158,6 +162,13 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
           "sealing the log", {ErrorCode::kUnavailable, fmt::format("a PUT found '{}' filled, and a GET found it free",
                                                                    get_log_key(end.free_slot))});
       co_await backoff.sleep();
+    }
+    const Result<bool> may_seal = co_await recovery.restore_segments(end.free_slot);
+    if (may_seal != true) {
+      if (!may_seal) replica.errors.report_error("sealing the log", may_seal.error());
+      mark_seal_pending();
+      co_await backoff.sleep();
+      continue;
     }
 
     mark_seal_pending();

@@ -5,6 +5,7 @@
 
 #include "cluster/primary/log_writer.h"
 #include "cluster/replication/log_tailer.h"
+#include "runtime/net/transport.h"
 
 namespace fstore {
 
@@ -27,8 +28,8 @@ struct Leadership {
 // read of the log, so that other nodes replace a candidate that cannot proceed. Each seal follows a listing of
 // the log, unless `reported_end` still held at the claim and the log has been applied up to it.
 // `should_abandon_claim` is passed to RootTracker::replace_root().
-Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
-                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
+Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport, LogTailer& tailer, StoredRoot current,
+                                   std::string address, uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
                                    std::optional<ReportedLogEnd> reported_end,
                                    std::function<bool()> should_abandon_claim);
 

@@ -18,6 +18,8 @@ enum class MessageType : uint8_t {
   kWritesSuspended = 26,
   kFailedRead = 30,
   kSuccessorReport = 31,
+  kTailRequest = 32,
+  kTailReply = 33,
   kAnnouncement = 40,
   kMemberList = 41,
   kDownloadRequest = 42,

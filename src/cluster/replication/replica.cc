@@ -11,6 +11,10 @@ Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segm
   }
 }
 
+Status apply_segment(const Replica& replica, const Segment& segment) {
+  return replica.engine.apply_segment(segment).map([&] { replica.recent_segments.add_segment(segment); });
+}
+
 Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes) {
   Result<Segment> decoded = decode_segment(std::move(bytes));
   FSTORE_CO_RETURN_IF_ERROR(decoded);
@@ -27,7 +31,7 @@ Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes) 
   }
   FSTORE_CO_RETURN_IF_ERROR(replica.adopter.check_overlay_capacity());
   co_await stage_segment(replica, segment);
-  co_return replica.engine.apply_segment(*segment);
+  co_return apply_segment(replica, *segment);
 }
 
 }  // namespace fstore

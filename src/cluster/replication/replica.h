@@ -2,6 +2,7 @@
 
 #include "admission/memory_account.h"
 #include "cluster/replication/freshness.h"
+#include "cluster/replication/recent_segments.h"
 #include "engine/adoption/adopter.h"
 #include "engine/core/engine.h"
 #include "storage/metadata/root_tracker.h"
@@ -18,6 +19,7 @@ struct Replica {
   Engine& engine;
   Adopter& adopter;
   FreshnessSchedule& freshness;
+  RecentSegments& recent_segments;
   MemoryAccount& client_memory;
   CoordinatorClient& membership;
   bool is_cache_only = false;  // It holds packs for its peers, and needs no log.
@@ -26,6 +28,8 @@ struct Replica {
 
 // Repeats Engine::stage_segment_slice() until it is complete, and lets the executor run other work in between.
 Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names = nullptr);
+// Engine::apply_segment(), which also adds the segment to the recent ones.
+Status apply_segment(const Replica& replica, const Segment& segment);
 // Decodes and applies a segment that is known to be committed, subject to the overlay limit.
 Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes);
 

@@ -1,0 +1,31 @@
+#include "cluster/replication/recent_segments.h"
+
+namespace fstore {
+
+void RecentSegments::add_segment(const Segment& segment) {
+  if (segments_.try_emplace(segment.header.slot.sequence, segment.bytes).second) byte_count_ += segment.bytes->size();
+  while (segments_.size() > 1 && byte_count_ > kMaxBytes) drop_oldest_segment();
+}
+
+std::vector<SharedBytes> RecentSegments::list_segments(uint64_t sequence) const {
+  std::vector<SharedBytes> segments;
+  for (; segments_.contains(sequence); ++sequence) segments.push_back(segments_.at(sequence));
+  return segments;
+}
+
+Task<> RecentSegments::drop_checkpointed_segments(RootTracker& roots) {
+  for (Signal& changed = roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    while (!segments_.empty() && segments_.begin()->first < roots.get_newest_root()->get_log_floor()) {
+      drop_oldest_segment();
+    }
+    co_await changed.wait_for_change(generation);
+  }
+}
+
+void RecentSegments::drop_oldest_segment() {
+  byte_count_ -= segments_.begin()->second->size();
+  segments_.erase(segments_.begin());
+}
+
+}  // namespace fstore

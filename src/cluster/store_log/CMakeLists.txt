@@ -1,0 +1,1 @@
+fstore_add_library(store_log fstore_replication)

@@ -1,0 +1,46 @@
+// Nothing in the store reveals the loss of the last segments of the log, but a node that has applied them does.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/replication/replica.h"
+#include "runtime/base/task_group.h"
+#include "runtime/net/transport.h"
+
+namespace fstore {
+
+// The candidate's part, for one takeover. No slot is sealed while a node that answers has applied a segment in it.
+class TailRecovery {
+ public:
+  // Starts to read the addresses of the nodes. `claim` is the root that the candidate is about to store.
+  TailRecovery(const Replica& replica, Transport& transport, const Root& claim);
+
+  // Starts to ask the nodes where their logs end. Called after the claim, when no further write can be acknowledged.
+  void query_nodes(std::string predecessor_address);
+  // Stores the segments from `free_slot` on that another node has applied. Returns true if no node has any, so that
+  // the slot may be sealed. Otherwise, and after an error, the caller finds the end of the log again.
+  Task<Result<bool>> restore_segments(LogSlot free_slot);
+
+ private:
+  Task<std::vector<std::string>> read_addresses();
+  Task<bool> query_all_nodes(std::string predecessor_address);
+  Task<> query_node(std::string address, Duration timeout);
+  // The result is that of restore_segments().
+  Task<Result<bool>> restore_from_node(std::string address, LogSlot free_slot);
+
+  Replica replica_;
+  Transport& transport_;
+  uint64_t database_id_;
+  uint64_t nonce_;
+  std::string own_address_;
+  std::map<std::string, LogSlot> next_slots_;  // By address.
+  TaskGroup tasks_;
+  Future<std::vector<std::string>> addresses_;
+  Future<bool> queries_ = make_ready_future(true);
+};
+
+// The other node's part. `request` is the first message of `channel`.
+Task<> answer_tail_request(Replica replica, std::unique_ptr<Channel> channel, SharedBytes request);
+
+}  // namespace fstore
