@@ -29,7 +29,10 @@ try {
     console.log("order 1001 cannot be cancelled");
   }
 
-  const [, , rows] = await follower.call("ROW.SCAN", table, "LIMIT", 20, "AFTER", position);
+  // Each read names the snapshot, so it fails with EXPIRED if ioredis has reconnected meanwhile.
+  const [snapshotPosition] = await follower.call("SNAPSHOT.BEGIN", "AFTER", position);
+  const [, , rows] = await follower.call("ROW.SCAN", table, "LIMIT", 20, "SNAPSHOT", snapshotPosition);
+  await follower.call("SNAPSHOT.END");
   console.log(JSON.stringify(rows));
   await primary.call("TABLE.DROP", table);
 } finally {
