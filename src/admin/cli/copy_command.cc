@@ -24,6 +24,13 @@ Status run_copy(DatabaseClient& source, copy::CopyOptions options) {
     fmt::print("copied {} tables at position {}: wrote {} packs ({} MiB), kept {}, deleted {} objects\n",
                summary.table_count, origin.source_position, summary.packs.copied_count,
                summary.packs.copied_bytes / kMiB, summary.packs.kept_count, summary.deleted_object_count);
+    const copy::PackCopySummary& packs = summary.packs;
+    fmt::print("verified {} packs by reading them and {} by size and ETag; replaced {} damaged or missing packs\n",
+               packs.copied_count + packs.kept_count - packs.unread_count, packs.unread_count, packs.repaired_count);
+    if (summary.is_bucket_versioned) {
+      fmt::print(
+          "the bucket of --to is versioned: it keeps purged rows until fstore purge --versions-only runs on it\n");
+    }
     fmt::print("the copy is database {:016x}, and continues at position {}\n", summary.root.database_id,
                origin.first_position);
   });
@@ -40,7 +47,15 @@ void add_copy_command(CLI::App& app, int& exit_code) {
       ->type_name("URL")
       ->required();
   add_target_options(command, options.target);
-  command.add_flag("--verify-all", options.verifies_all, "Also read the packs that --to has, and replace damaged ones");
+  command
+      .add_option("--verify-percent", options.verified_percent,
+                  "Share of the unchanged packs in --to to read again, in rotation")
+      ->check(CLI::Range(0, 100))
+      ->capture_default_str();
+  command
+      .add_flag_callback(
+          "--verify-all", [&options] { options.verified_percent = 100; }, "Read every pack in --to")
+      ->excludes("--verify-percent");
   command.add_option("--parallel", options.concurrency, "Packs in flight; each takes up to 16 MiB of memory")
       ->check(CLI::Range(size_t{1}, kMaxConcurrency))
       ->capture_default_str();

@@ -53,7 +53,10 @@ class DatabaseCopier {
     root = output_.run_task(destination_.publish_catalog(std::move(catalog_)));
     FSTORE_RETURN_IF_ERROR(root);
     const Result<size_t> deleted_count = output_.run_task(destination_.delete_unneeded_objects());
-    if (deleted_count) return CopySummary{std::move(*root), table_count, *packs, *deleted_count};
+    if (deleted_count) {
+      const bool is_versioned = output_.wait_for_future(output_.get_store().is_bucket_versioned()).value_or(false);
+      return CopySummary{std::move(*root), table_count, *packs, *deleted_count, is_versioned};
+    }
     return make_error(deleted_count.error().code, "the copy is complete, but objects of the previous one remain: {}",
                       deleted_count.error().message);
   }
@@ -151,15 +154,14 @@ class DatabaseCopier {
   }
 
   Result<PackCopySummary> copy_all_packs() {
-    uint64_t total_bytes = 0;
-    for (const auto& [pack, usage] : catalog_.packs) {
-      if (options_.verifies_all || destination_.find_previous_pack(pack) == nullptr) total_bytes += usage.total_bytes;
-    }
-    ProgressLog progress("copying", total_bytes);
-    PackCopyOptions options{options_.concurrency, options_.verifies_all, source_.get_retry_timeout()};
+    std::unique_ptr<ProgressLog> progress;
+    PackCopyOptions options{options_.concurrency, options_.verified_percent, source_.get_retry_timeout()};
     options.corruption_timeout = source_.get_retry_limit().corruption_timeout;
+    options.report_total = [&](uint64_t byte_count) {
+      progress = std::make_unique<ProgressLog>("copying", byte_count);
+    };
     options.report_pack = [&](uint64_t byte_count) {
-      progress.add_bytes(byte_count);
+      progress->add_bytes(byte_count);
       return check_progress();
     };
     std::deque<EventLoop> loops(std::min(count_usable_cpus(), kMaxVerifierThreadCount));

@@ -10,7 +10,7 @@ struct CopyOptions {
   S3Options destination{.retries_refusals = true};
   HistoryTarget target;
   size_t concurrency = PackCopyOptions().concurrency;
-  bool verifies_all = false;
+  size_t verified_percent = PackCopyOptions().verified_percent;
   std::string temporary_directory = "/tmp";
   Duration lease_duration = 5min;
 };
@@ -20,6 +20,7 @@ struct CopySummary {
   size_t table_count = 0;
   PackCopySummary packs;
   size_t deleted_object_count = 0;
+  bool is_bucket_versioned = false;  // Also false if the store does not tell.
 };
 
 // Makes the destination an independent database with the source's state at the target. Without a past target, that

@@ -69,11 +69,16 @@ DatabasePosition find_initial_write(const Root& root) {
   return find_last_write(root, root.origins.empty() ? 0 : root.origins.back().first_position);
 }
 
-Task<Status> write_and_compare(ObjectStore& store, const std::string& key, const SharedBytes& body) {
+std::string get_verified_pack_list_key(Term term) {
+  const std::string key = get_manifest_key({term, 1});
+  return key.substr(0, key.rfind('.')) + ".verified";
+}
+
+Task<Result<std::string>> write_and_compare(ObjectStore& store, const std::string& key, const SharedBytes& body) {
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, body}));
   const Result<StoredObject> stored = co_await store.get_object({key});
   FSTORE_CO_RETURN_IF_ERROR(stored);
-  if (*stored->body == *body) co_return Status();
+  if (*stored->body == *body) co_return stored->etag;
   co_return make_error(ErrorCode::kUnavailable, "--to returns other bytes for '{}' than were written",
                        store.get_key_namespace().qualify_key(key));
 }
@@ -91,7 +96,10 @@ Task<Status> delete_undeliverable_claim(ObjectStore& store) {
 
 }  // namespace
 
-Task<Status> write_verified_object(ObjectStore& store, std::string key, SharedBytes body, Duration retry_timeout) {
+uint64_t hash_etag(const std::string& etag) { return compute_hash(format_etag(etag, EtagForm::kUnquoted)); }
+
+Task<Result<std::string>> write_verified_object(ObjectStore& store, std::string key, SharedBytes body,
+                                                Duration retry_timeout) {
   co_return co_await retry_while_unavailable(retry_timeout, [&] { return write_and_compare(store, key, body); });
 }
 
@@ -284,7 +292,7 @@ Task<Status> Destination::list_objects() {
     if (is_written_by_primary(key)) primary_key = object.key;
     const std::optional<PackId> pack = parse_pack_key(key);
     if (pack && key_namespace == key_namespace_) {
-      pack_sizes_[*pack] = object.size;
+      listed_packs_[*pack] = {*pack, object.size, hash_etag(object.etag)};
     } else if (pack || parse_checkpoint_key(key)) {
       unneeded_keys_.push_back(std::move(object.key));
     }
@@ -307,8 +315,36 @@ Task<Status> Destination::list_objects() {
 }
 
 std::optional<uint64_t> Destination::find_pack_size(PackId pack) const {
-  const auto entry = pack_sizes_.find(pack);
-  return entry != pack_sizes_.end() ? std::optional(entry->second) : std::nullopt;
+  const VerifiedPack* listed = find_listed_pack(pack);
+  return listed != nullptr ? std::optional(listed->object_bytes) : std::nullopt;
+}
+
+const VerifiedPack* Destination::find_listed_pack(PackId pack) const {
+  const auto entry = listed_packs_.find(pack);
+  return entry != listed_packs_.end() ? &entry->second : nullptr;
+}
+
+Task<Result<std::vector<VerifiedPack>>> Destination::read_unchanged_packs() const {
+  if (!previous_root_ || previous_packs_.empty()) co_return std::vector<VerifiedPack>();
+  const std::string key = get_verified_pack_list_key(previous_root_->checkpoint_terms.back());
+  const auto read_once = [&] { return read_object<VerifiedPackList>(store_, {key}); };
+  const auto read = [&](Duration timeout) { return retry_while_unavailable(timeout, read_once); };
+  Result<VerifiedPackList> list = co_await read_or_detect_damage<VerifiedPackList>(read);
+  if (!list && inspect::is_damage(list.error())) co_return std::vector<VerifiedPack>();
+  FSTORE_CO_RETURN_IF_ERROR(list);
+  std::erase_if(list->packs, [&](const VerifiedPack& verified) {
+    const VerifiedPack* listed = find_listed_pack(verified.pack);
+    return listed == nullptr || listed->object_bytes != verified.object_bytes ||
+           listed->etag_hash != verified.etag_hash;
+  });
+  co_return std::move(list->packs);
+}
+
+Task<Status> Destination::write_verified_packs(const VerifiedPackList& list) const {
+  const SharedBytes body = share_bytes(encode_object(list));
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await write_verified_object(store_, get_verified_pack_list_key(own_term_), body, retry_timeout_));
+  co_return Status();
 }
 
 const PackUsage* Destination::find_previous_pack(PackId pack) const {
@@ -355,7 +391,7 @@ Task<Status> Destination::delete_abandoned_packs(const Catalog& catalog) {
     return is_abandoned;
   });
   if (has_previous_catalog_ || previous_namespace != key_namespace_) {
-    absl::erase_if(pack_sizes_, [&](const auto& entry) {
+    absl::erase_if(listed_packs_, [&](const auto& entry) {
       const bool is_abandoned = !previous_packs_.contains(entry.first) && !catalog.packs.contains(entry.first) &&
                                 get_pack_term(entry.first) != own_term_;
       if (is_abandoned) keys.push_back(key_namespace_.qualify_key(get_pack_key(entry.first)));
@@ -385,7 +421,7 @@ Task<Result<Root>> Destination::publish_catalog(Catalog catalog) {
   const SharedBytes body = share_bytes(encode_object(*root));
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(
       retry_timeout_, [&] { return replace_object(std::string(kRootKey), root_etag_, body); }));
-  for (const auto& [pack, size] : pack_sizes_) {
+  for (const auto& [pack, listed] : listed_packs_) {
     if (!catalog.packs.contains(pack)) unneeded_keys_.push_back(key_namespace_.qualify_key(get_pack_key(pack)));
   }
   co_return root;
@@ -395,9 +431,13 @@ Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
   const std::vector<PutRequest> objects = encode_full_checkpoint(catalog, root);
   // If the claim was deleted, an interrupted run may have used the same names.
   for (const PutRequest& object : objects) std::erase(unneeded_keys_, key_namespace_.qualify_key(object.key));
-  co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {
-    return write_verified_object(store_, objects[index].key, objects[index].body, retry_timeout_);
-  });
+  std::erase(unneeded_keys_, key_namespace_.qualify_key(get_verified_pack_list_key(own_term_)));
+  const auto write_object_at = [&](size_t index) -> Task<Status> {
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await write_verified_object(store_, objects[index].key, objects[index].body, retry_timeout_));
+    co_return Status();
+  };
+  co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, write_object_at);
 }
 
 Task<Result<std::string>> Destination::replace_object(std::string key, std::optional<std::string> etag,

@@ -21,6 +21,7 @@
 #include "storage/format/catalog.h"
 #include "storage/format/copy_claim.h"
 #include "storage/format/root.h"
+#include "storage/format/verified_packs.h"
 
 namespace fstore::copy {
 
@@ -43,13 +44,19 @@ class Destination {
   [[nodiscard]] PackId get_first_own_pack() const { return make_pack_id(own_term_, 0); }
   // As of claim_prefix().
   [[nodiscard]] std::optional<uint64_t> find_pack_size(PackId pack) const;
+  // The pack's size and ETag in that listing, or null.
+  [[nodiscard]] const VerifiedPack* find_listed_pack(PackId pack) const;
   // Null unless the previous copy has the pack, and so has verified it.
   [[nodiscard]] const PackUsage* find_previous_pack(PackId pack) const;
+  // Returns the packs of the previous copy that are listed with the size and ETag of their last verification.
+  [[nodiscard]] Task<Result<std::vector<VerifiedPack>>> read_unchanged_packs() const;
+  // For the next run. Called before publish_catalog().
+  [[nodiscard]] Task<Status> write_verified_packs(const VerifiedPackList& list) const;
 
   // Frees the space of unfinished runs: deletes the packs that neither the previous copy nor `catalog` has.
   Task<Status> delete_abandoned_packs(const Catalog& catalog);
   // Leaves a pack that this state has in the source, and a later run may therefore need, to the next run.
-  void keep_pack(PackId pack) { pack_sizes_.erase(pack); }
+  void keep_pack(PackId pack) { listed_packs_.erase(pack); }
   // Makes `catalog`, whose packs are stored, the content of a new database, and returns its root.
   Task<Result<Root>> publish_catalog(Catalog catalog);
   // Called after that. Returns the number of deleted objects.
@@ -94,12 +101,16 @@ class Destination {
   Term own_term_ = 0;
   bool has_previous_catalog_ = false;
   absl::btree_map<PackId, PackUsage> previous_packs_;
-  absl::btree_map<PackId, uint64_t> pack_sizes_;
+  absl::btree_map<PackId, VerifiedPack> listed_packs_;
   std::vector<std::string> unneeded_keys_;  // Stored keys, of any namespace.
   size_t deleted_count_ = 0;
 };
 
-// Writes an object, and repeats that until it reads back unchanged.
-Task<Status> write_verified_object(ObjectStore& store, std::string key, SharedBytes body, Duration retry_timeout);
+// The hash is the same for a quoted and an unquoted `etag`.
+uint64_t hash_etag(const std::string& etag);
+
+// Writes an object, and repeats that until it reads back unchanged. Returns the ETag of that read.
+Task<Result<std::string>> write_verified_object(ObjectStore& store, std::string key, SharedBytes body,
+                                                Duration retry_timeout);
 
 }  // namespace fstore::copy

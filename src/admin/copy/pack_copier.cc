@@ -1,5 +1,6 @@
 #include "admin/copy/pack_copier.h"
 
+#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -19,9 +20,11 @@ class PackCopier {
 
   Task<Result<PackCopySummary>> run(const Catalog& catalog) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_lineage(catalog));
+    FSTORE_CO_RETURN_IF_ERROR(co_await choose_unread_packs(catalog));
     auto next = catalog.packs.begin();
     FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(
         catalog.packs.size(), options_.concurrency, [&](size_t /*index*/) { return provide_pack(next++->second); }));
+    FSTORE_CO_RETURN_IF_ERROR(co_await destination_.write_verified_packs(verified_));
     co_return summary_;
   }
 
@@ -48,7 +51,7 @@ class PackCopier {
       FSTORE_CO_RETURN_IF_ERROR(actual);
       if (*actual == *expected) break;
       // Either copy may be damaged, in the store or in transit.
-      const Result<SharedBytes> stored = co_await read_pack(destination_.get_store(), usage);
+      const Result<StoredObject> stored = co_await read_pack(destination_.get_store(), usage);
       if (!stored && inspect::is_damage(stored.error())) {
         damaged_packs_.insert(usage.pack);
         continue;
@@ -56,7 +59,7 @@ class PackCopier {
       FSTORE_CO_RETURN_IF_ERROR(stored);
       const Result<std::string> repeated = co_await read_checksum(source_, usage.pack, size);
       FSTORE_CO_RETURN_IF_ERROR(repeated);
-      if (has_checksum(**stored, *repeated)) break;
+      if (has_checksum(*stored->body, *repeated)) break;
       co_return make_error(ErrorCode::kPreconditionFailed,
                            "--to holds a copy of another database with the same id, or the source is damaged: their "
                            "objects '{}' differ",
@@ -71,22 +74,48 @@ class PackCopier {
            !damaged_packs_.contains(pack);
   }
 
+  // Damage on the store's drives changes no ETag, so each run also reads the packs that have been unread the longest.
+  Task<Status> choose_unread_packs(const Catalog& catalog) {
+    Result<std::vector<VerifiedPack>> packs = co_await destination_.read_unchanged_packs();
+    FSTORE_CO_RETURN_IF_ERROR(packs);
+    std::erase_if(*packs, [&](const VerifiedPack& verified) {
+      return !catalog.packs.contains(verified.pack) || !is_verified(verified.pack);
+    });
+    std::ranges::sort(*packs, {},
+                      [](const VerifiedPack& verified) { return std::pair(verified.unread_run_count, verified.pack); });
+    packs->resize(packs->size() * (100 - options_.verified_percent) / 100);
+    for (VerifiedPack& verified : *packs) {
+      ++verified.unread_run_count;
+      unread_packs_.insert(verified.pack);
+    }
+    summary_.kept_count = summary_.unread_count = packs->size();
+    verified_.packs = std::move(*packs);
+    uint64_t total_bytes = 0;
+    for (const auto& [pack, usage] : catalog.packs) total_bytes += unread_packs_.contains(pack) ? 0 : usage.total_bytes;
+    options_.report_total(total_bytes);
+    co_return Status();
+  }
+
   Task<Status> provide_pack(PackUsage usage) {
+    if (unread_packs_.contains(usage.pack)) co_return Status();
     if (get_pack_term(usage.pack) == get_pack_term(destination_.get_first_own_pack())) {
-      FSTORE_CO_RETURN_IF_ERROR(co_await read_required_pack(destination_.get_store(), usage));
+      const Result<StoredObject> stored = co_await read_required_pack(destination_.get_store(), usage);
+      FSTORE_CO_RETURN_IF_ERROR(stored);
+      verified_.packs.push_back({usage.pack, stored->body->size(), hash_etag(stored->etag)});
       count_copied_pack(usage.total_bytes);
       co_return options_.report_pack(usage.total_bytes);
     }
-    const bool is_skipped = is_verified(usage.pack) && !options_.verifies_all;
-    Result<bool> is_intact = is_skipped;
-    if (!is_skipped && destination_.find_pack_size(usage.pack)) is_intact = co_await verify_stored_pack(usage);
+    const VerifiedPack* listed = destination_.find_listed_pack(usage.pack);
+    Result<bool> is_intact = false;
+    if (listed != nullptr) is_intact = co_await verify_stored_pack(usage);
     FSTORE_CO_RETURN_IF_ERROR(is_intact);
     if (*is_intact) {
       ++summary_.kept_count;
+      verified_.packs.push_back(*listed);
     } else {
       FSTORE_CO_RETURN_IF_ERROR(co_await copy_pack(usage));
     }
-    co_return is_skipped ? Status() : options_.report_pack(usage.total_bytes);
+    co_return options_.report_pack(usage.total_bytes);
   }
 
   void count_copied_pack(uint64_t byte_count) {
@@ -95,23 +124,29 @@ class PackCopier {
   }
 
   Task<Result<bool>> verify_stored_pack(PackUsage usage) {
-    const Result<SharedBytes> stored = co_await read_pack(destination_.get_store(), usage);
+    const Result<StoredObject> stored = co_await read_pack(destination_.get_store(), usage);
     if (!stored && inspect::is_damage(stored.error())) co_return false;
     FSTORE_CO_RETURN_IF_ERROR(stored);
-    const Result<std::string> expected = co_await read_checksum(source_, usage.pack, (*stored)->size());
+    const Result<std::string> expected = co_await read_checksum(source_, usage.pack, stored->body->size());
     FSTORE_CO_RETURN_IF_ERROR(expected);
-    co_return has_checksum(**stored, *expected);
+    co_return has_checksum(*stored->body, *expected);
   }
 
   Task<Status> copy_pack(PackUsage usage) {
     const std::string key = get_pack_key(usage.pack);
-    if (destination_.find_previous_pack(usage.pack) != nullptr)
+    if (destination_.find_previous_pack(usage.pack) != nullptr) {
+      ++summary_.repaired_count;
       spdlog::warn("'{}' is damaged in --to; replacing it",
                    destination_.get_store().get_key_namespace().qualify_key(key));
-    const Result<SharedBytes> body = co_await read_required_pack(source_, usage);
-    if (!body) co_return make_error(body.error().code, "'{}' of the source: {}", key, body.error().message);
+    }
+    const Result<StoredObject> pack = co_await read_required_pack(source_, usage);
+    if (!pack) co_return make_error(pack.error().code, "'{}' of the source: {}", key, pack.error().message);
     count_copied_pack(usage.total_bytes);
-    co_return co_await write_verified_object(destination_.get_store(), key, *body, options_.retry_timeout);
+    const Result<std::string> etag =
+        co_await write_verified_object(destination_.get_store(), key, pack->body, options_.retry_timeout);
+    FSTORE_CO_RETURN_IF_ERROR(etag);
+    verified_.packs.push_back({usage.pack, pack->body->size(), hash_etag(*etag)});
+    co_return Status();
   }
 
   static bool has_checksum(std::string_view pack, std::string_view checksum) {
@@ -128,20 +163,20 @@ class PackCopier {
     co_return *object->body;
   }
 
-  Task<Result<SharedBytes>> read_pack(ObjectStore& store, PackUsage usage) {
+  Task<Result<StoredObject>> read_pack(ObjectStore& store, PackUsage usage) {
     const GetRequest request{get_pack_key(usage.pack)};
     for (int attempt = 1;; ++attempt) {
       const Result<StoredObject> object = co_await get_object(store, request);
       FSTORE_CO_RETURN_IF_ERROR(object);
       const inspect::PackCheck check = co_await start_check(object->body, usage);
-      if (check.problems.empty()) co_return object->body;
+      if (check.problems.empty()) co_return *object;
       if (attempt == inspect::kMaxCorruptReadCount)
         co_return make_error(ErrorCode::kCorrupt, "{}", check.problems.front());
     }
   }
 
   // For a pack that cannot be copied again if it is damaged.
-  Task<Result<SharedBytes>> read_required_pack(ObjectStore& store, PackUsage usage) {
+  Task<Result<StoredObject>> read_required_pack(ObjectStore& store, PackUsage usage) {
     co_return co_await inspect::retry_while_unavailable(
         options_.retry_timeout, [&] { return read_pack(store, usage); }, options_.corruption_timeout);
   }
@@ -165,6 +200,8 @@ class PackCopier {
   const Destination& destination_;
   PackCopyOptions options_;
   std::set<PackId> damaged_packs_;
+  absl::btree_set<PackId> unread_packs_;
+  VerifiedPackList verified_;
   size_t check_count_ = 0;
   PackCopySummary summary_;
 };

@@ -8,10 +8,12 @@ namespace fstore::copy {
 
 struct PackCopyOptions {
   size_t concurrency = 32;
-  bool verifies_all = false;  // Also reads the packs that an earlier run has verified.
+  size_t verified_percent = 1;  // The share of the unchanged packs to read again, rounded up.
   Duration retry_timeout = 2min;
   Duration corruption_timeout{};     // A corrupt pack is read a few times in any case.
   std::vector<Executor*> executors;  // They verify the pages. If empty, the caller's does.
+  // Called once, with the bytes of all packs that will be read.
+  std::function<void(uint64_t byte_count)> report_total = [](uint64_t) {};
   // Called after each pack that was read. An error stops the copy.
   std::function<Status(uint64_t byte_count)> report_pack = [](uint64_t) { return Status(); };
 };
@@ -19,11 +21,13 @@ struct PackCopyOptions {
 struct PackCopySummary {
   size_t copied_count = 0;
   uint64_t copied_bytes = 0;
+  size_t repaired_count = 0;  // The copied packs that the previous copy should have had.
   size_t kept_count = 0;
+  size_t unread_count = 0;  // The kept packs of which only the size and the ETag were compared.
 };
 
 // Afterwards `destination` has each pack of `catalog`, and every page of it has passed its checksum there, in this run
-// or an earlier one. Fails with kNotFound if the source has deleted one.
+// or, with the same size and ETag, in an earlier one. Fails with kNotFound if the source has deleted one.
 Task<Result<PackCopySummary>> copy_packs(ObjectStore& source, const Catalog& catalog, const Destination& destination,
                                          PackCopyOptions options);
 
