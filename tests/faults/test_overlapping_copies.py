@@ -55,7 +55,7 @@ def test_late_deletions_of_a_run_that_went_back_spare_the_next_backup(cluster):
     gate.wait_until_holding()
     run_successfully(cluster, "copy", to=url)
     keys = cluster.store.list_objects("backup/").keys()
-    assert sum("/checkpoints/" in key for key in keys) == 3
+    assert sum("/checkpoints/" in key for key in keys) == 4
     gate.release_requests()
     earlier_run.wait_for_exit()
     assert cluster.store.list_objects("backup/").keys() == keys

@@ -4,7 +4,9 @@
 #include "storage/format/catalog.h"
 #include "storage/format/log_segment.h"
 #include "storage/format/pack.h"
+#include "storage/format/purge_deadlines.h"
 #include "storage/format/root.h"
+#include "storage/format/verified_packs.h"
 
 namespace fstore {
 namespace {
@@ -71,7 +73,8 @@ void fuzz_input(std::string_view input) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory, HeldPackList>({data, size});
+  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory, HeldPackList, PurgeDeadlines, VerifiedPackList>(
+      {data, size});
   fuzz_messages({data, size});
   return 0;
 }

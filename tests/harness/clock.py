@@ -37,7 +37,7 @@ def preload_clock_library(cluster: Cluster, tmp_path: Path, extra_source: str = 
     """Returns a function that sets the offset of the nodes' wall clock, in seconds."""
     require_program("cc")
     library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
-    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
+    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(library_path)]
     subprocess.run(arguments, input=extra_source + CLOCK_LIBRARY_SOURCE, text=True, check=True)
     offset_path.write_bytes(bytes(8))
 

@@ -134,17 +134,21 @@ def test_every_put_asks_for_encryption(cluster, aws, environment, tmp_path):
 
 
 def test_documented_policies_suffice(cluster, aws, environment, tmp_path, pytestconfig):
-    def use_policy(block):
+    def use_policy(*blocks):
         environment.update(configure_provider("profile", aws, tmp_path))
-        list(aws.issued.values())[-1].policy = json.loads(
-            block.text.replace(":shop", f":{BUCKET}").replace("/db/", f"/{PREFIX}/")
-        )
+        texts = [block.text.replace(":shop", f":{BUCKET}").replace("/db/", f"/{PREFIX}/") for block in blocks]
+        statements = [statement for text in texts for statement in json.loads(text)["Statement"]]
+        list(aws.issued.values())[-1].policy = {"Statement": statements}
 
-    writer_policy, reader_policy = list_code_blocks(pytestconfig.rootpath / "docs/stores.md")
+    writer_policy, reader_policy, purge_policy = list_code_blocks(pytestconfig.rootpath / "docs/stores.md")
     use_policy(writer_policy)
     cluster.start_primary(store=URL)
     (tmp_path / "input.csv").write_text("key,value\na,b\n")
     assert run_command(cluster, "import", tmp_path / "input.csv", store=URL, table="table").returncode == 0
+    assert run_command(cluster, "purge", store=URL, versions_only=True).returncode == 3
+    aws.denied_requests.clear()
+    use_policy(purge_policy, writer_policy)
+    assert run_command(cluster, "purge", store=URL, versions_only=True).returncode == 0
     use_policy(reader_policy)
     follower = cluster.start_follower(store=URL, cache_dir=tmp_path / "cache", disk_cache="64MiB")
     follower.wait_for_info(warm=1)

@@ -114,8 +114,8 @@ def test_repeated_copy_transfers_only_changes_and_repairs_damage(cluster, backup
     smallest, _, largest = sorted(packs, key=packs.get)
     backup.store.delete_object(smallest)
     backup.store.put_object(largest, b"damage" + backup.store.get_object(largest)[6:])
-    assert copy_database(cluster, backup)["written"] == 1
-    assert copy_database(cluster, backup, verify_all=True)["written"] == 1
+    assert copy_database(cluster, backup)["written"] == 2
+    assert copy_database(cluster, backup, verify_all=True)["written"] == 0
     assert read_backup(backup) == tables
 
 

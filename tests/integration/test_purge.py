@@ -124,8 +124,8 @@ def test_history_is_reported_and_releases_the_rows_when_it_ends(cluster):
 
     output = run_successfully(cluster, "purge")
     assert re.search(
-        r"the history may hold purged rows until \d{4}-\S+ at the latest, if the primary keeps running\n"
-        r"each can be restored for \w+ from.*\ndowntime, a takeover, .* can postpone both times",
+        r"the history may hold purged rows until \d{4}-\S+ at the latest, or until the next start of a primary\n"
+        r"each can be restored for \w+ from.*\na longer window, .* can postpone both times",
         output,
     )
     assert search.search_files(cluster.directory / "caches") == []

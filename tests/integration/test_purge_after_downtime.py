@@ -8,14 +8,14 @@ from datetime import datetime
 import pytest
 
 from harness.boot_id import REBOOT_LIBRARY_SOURCE
+from harness.clock import preload_clock_library
 from harness.erasure import MarkerSearch
 from harness.requirements import require_program
-from harness.transfer import run_successfully
+from harness.transfer import SHORT_RETENTION, run_successfully
 from harness.waiting import wait_until
 
 WINDOW_S = 30
 MARKER = b"purged-customer-4711"
-UNMEASURED_DOWNTIME = pytest.mark.xfail(reason="nothing has measured the checkpoint's age", strict=False)
 
 
 def preload_reboot_library(cluster, tmp_path):
@@ -35,10 +35,7 @@ def purge_row(cluster, primary):
     return datetime.fromisoformat(re.search(r"until (\S+) at the latest", output)[1]).timestamp()
 
 
-@pytest.mark.parametrize(
-    ("stored_format", "is_rebooted"),
-    [(4, False), pytest.param(4, True, marks=UNMEASURED_DOWNTIME), pytest.param(3, False, marks=UNMEASURED_DOWNTIME)],
-)
+@pytest.mark.parametrize(("stored_format", "is_rebooted"), [(5, False), (5, True), (4, True)])
 def test_purged_rows_leave_the_store_by_the_printed_time(cluster, tmp_path, stored_format, is_rebooted):
     if is_rebooted:
         preload_reboot_library(cluster, tmp_path)
@@ -69,3 +66,27 @@ def test_switchovers_to_new_machines_do_not_postpone_the_erasure(cluster, tmp_pa
         primary = successor
     time.sleep(max(0, printed_time + 8 - time.time()))
     assert not MarkerSearch(MARKER).search_store(cluster.store)
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("wrong_clock", ["node", "store"])
+def test_one_wrong_clock_does_not_advance_the_deadline(cluster, tmp_path, monkeypatch, wrong_clock):
+    set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE)
+    if wrong_clock == "store":
+        with monkeypatch.context() as context:
+            for name, value in cluster.node_environment.items():
+                context.setenv(name, value)
+            cluster.start_store()
+        preload_reboot_library(cluster, tmp_path)
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    purge_row(cluster, primary)
+    # An import keeps a checkpoint, at which the history could start.
+    (tmp_path / "rows.csv").write_text("key,value\na,b\n")
+    run_successfully(cluster, "import", tmp_path / "rows.csv", table="other")
+    assert primary.stop() == 0
+
+    set_clock_offset(2 * 3600)
+    primary.restart()
+    primary.wait_until_primary()
+    time.sleep(3)  # Several periods of --retention.
+    assert MARKER.decode() in run_successfully(cluster, "export", position=2)

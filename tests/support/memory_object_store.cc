@@ -215,7 +215,7 @@ Future<Status> MemoryObjectStore::submit_deletion(DeleteRequest request) {
     if (bucket.get_executor().get_time() >= expiry_time)
       return make_error(ErrorCode::kUnavailable, "the deletion of {} has expired", key);
     bucket.delete_object(key);
-    return Status();
+    return {};
   });
 }
 

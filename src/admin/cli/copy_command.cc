@@ -52,9 +52,8 @@ void add_copy_command(CLI::App& app, int& exit_code) {
                   "Share of the unchanged packs in --to to read again, in rotation")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
-  command
-      .add_flag_callback(
-          "--verify-all", [&options] { options.verified_percent = 100; }, "Read every pack in --to")
+  command.add_flag_callback(
+             "--verify-all", [&options] { options.verified_percent = 100; }, "Read every pack in --to")
       ->excludes("--verify-percent");
   command.add_option("--parallel", options.concurrency, "Packs in flight; each takes up to 16 MiB of memory")
       ->check(CLI::Range(size_t{1}, kMaxConcurrency))

@@ -11,6 +11,8 @@
 #include "admin/purge/deletion_waiter.h"
 #include "admin/purge/foreign_imports.h"
 #include "admin/purge/node_purger.h"
+#include "admin/purge/old_versions.h"
+#include "admin/purge/stored_deadlines.h"
 
 namespace fstore {
 namespace {
@@ -24,6 +26,7 @@ struct PurgeArguments {
   std::set<std::string> forgotten_addresses;
   bool is_dropped_only = false;
   bool is_caches_only = false;
+  bool is_versions_only = false;
 };
 
 // A host that cannot be resolved is valid: it counts as unreachable.
@@ -35,7 +38,7 @@ std::string describe_invalid_disk_name(const std::string& name) {
   return std::regex_match(name, std::regex("[0-9a-f]{16}")) ? "" : describe_invalid_address(name);
 }
 
-// These two return false if the operator has to act.
+// These three return false if the operator has to act.
 bool print_cache_summary(const purge::CacheSummary& summary) {
   fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
   for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
@@ -62,25 +65,61 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
   return false;
 }
 
-bool print_remainder(const purge::Remainder& remainder) {
+bool print_version_summary(const Result<purge::VersionSummary>& versions) {
+  if (!versions) {
+    fmt::print("not erased: the bucket may keep old versions of deleted objects: {}\n", versions.error().message);
+  } else if (versions->is_bucket_versioned) {
+    fmt::print("the bucket is versioned: deleted {} old versions\n", versions->deleted_count);
+  }
+  return versions.has_value();
+}
+
+bool print_remainder(const purge::Remainder& remainder, const Result<purge::VersionSummary>& versions) {
+  bool is_complete = print_version_summary(versions) && remainder.keys.empty();
   if (!remainder.imports.empty())
     fmt::print("left the packs of the open imports {}\n", fmt::join(remainder.imports, ", "));
   if (remainder.history) {
-    fmt::print("the history may hold purged rows until {} at the latest, if the primary keeps running\n",
+    fmt::print("the history may hold purged rows until {} at the latest, or until the next start of a primary\n",
                format_wall_time(remainder.history->expiry_time_ms));
-    fmt::print("each can be restored for {} from its deletion, and later leaves the store automatically\n",
+    fmt::print("each can be restored for {} from its deletion, and is later deleted automatically\n",
                format_duration(remainder.history->window));
-    fmt::print("downtime, a takeover, or a running export, restore or copy can postpone both times\n");
+    fmt::print("a longer window, or a running export, restore or copy, can postpone both times\n");
     fmt::print("fstore history --keep 0 discards the history now\n");
+    if (versions && versions->is_bucket_versioned) {
+      is_complete = false;
+      fmt::print(
+          "not erased: the bucket will keep the deleted history as old versions; repeat with --versions-only after "
+          "that time\n");
+    }
   } else if (remainder.keys.empty()) {
-    fmt::print("the store no longer holds the purged rows\n");
+    if (is_complete) fmt::print("the store no longer holds the purged rows\n");
   } else {
     fmt::print("not erased: {} objects, such as '{}', are not deleted yet\n", remainder.keys.size(),
                remainder.keys.front());
     if (!remainder.exports.empty())
       fmt::print("the leases of the exports or copies {} hold them\n", fmt::join(remainder.exports, ", "));
   }
-  return remainder.keys.empty();
+  return is_complete;
+}
+
+Result<bool> finish_purge(DatabaseClient& database, const purge::RewriteSummary& rewrite,
+                          const purge::RewriteOptions& options) {
+  ObjectStore& store = database.get_store();
+  return database.run_task(purge::wait_for_deletions(store, rewrite, options))
+      .map([&](const purge::Remainder& remainder) {
+        return print_remainder(remainder, database.run_task(purge::delete_old_versions(store, options)));
+      });
+}
+
+Result<bool> purge_versions_only(DatabaseClient& database, const purge::RewriteOptions& options) {
+  ObjectStore& store = database.get_store();
+  const auto last_purge = database.retry_request([&] { return database.run_task(purge::read_last_purge(store)); });
+  FSTORE_RETURN_IF_ERROR(last_purge);
+  if (const std::optional<purge::RewriteSummary>& rewrite = *last_purge)
+    return finish_purge(database, *rewrite, options);
+  const Result<purge::VersionSummary> versions = database.run_task(purge::delete_old_versions(store, options));
+  if (versions && !versions->is_bucket_versioned) fmt::print("the bucket is not versioned\n");
+  return print_version_summary(versions);
 }
 
 Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
@@ -90,6 +129,7 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   if (arguments.is_dropped_only) options.table_prefix.reset();
   options.corruption_timeout = database.get_retry_limit().corruption_timeout;
   TaskRunner runner("purge");
+  if (arguments.is_versions_only) return purge_versions_only(database, options);
   purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
   if (arguments.is_caches_only) {
     return database.read_root()
@@ -119,8 +159,9 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
   if (const std::optional<LeaseId> id = *last_import) FSTORE_RETURN_IF_ERROR(purge::skip_lease_ids(database, *id));
-  return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))
-      .map([&](const purge::Remainder& remainder) { return print_remainder(remainder) && *are_caches_erased; });
+  return finish_purge(database, *rewrite, options).map([&](bool is_complete) {
+    return is_complete && *are_caches_erased;
+  });
 }
 
 }  // namespace
@@ -139,6 +180,10 @@ void add_purge_command(CLI::App& app, int& exit_code) {
   command
       .add_flag("--caches-only", arguments->is_caches_only, "Only finish an earlier purge on the nodes that it missed")
       ->excludes("--prefix", "--dropped-only");
+  command
+      .add_flag("--versions-only", arguments->is_versions_only,
+                "Only delete the old versions in a versioned bucket; works on a backup too")
+      ->excludes("--prefix", "--dropped-only", "--caches-only");
   command.add_option("--node", arguments->node_addresses, "Nodes to erase even if the primary does not list them")
       ->type_name("HOST:PORT")
       ->check(describe_invalid_address)
@@ -156,9 +201,13 @@ void add_purge_command(CLI::App& app, int& exit_code) {
   fstore purge --store http://127.0.0.1:7400/fstore --prefix acme:
 
 Without either option it rewrites most of a database whose rows are updated at random.
-The exit status is 3 if a node was not reached, or objects that the history does not hold were not deleted.)");
+The exit status is 3 if a node was not reached, objects that the history does not hold were not deleted, or
+old versions in a versioned bucket may keep the rows.)");
   command.callback([arguments, &exit_code] {
     bool is_complete = true;
+    // A request that is being retried makes no progress either.
+    Duration& retry_timeout = arguments->connection.database.retry_timeout;
+    retry_timeout = std::min(retry_timeout, arguments->options.timeout);
     exit_code = run_with_database(arguments->connection, [&](DatabaseClient& database) {
       return run_purge(database, *arguments).map([&](bool result) { is_complete = result; });
     });

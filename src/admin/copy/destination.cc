@@ -83,6 +83,11 @@ Task<Result<std::string>> write_and_compare(ObjectStore& store, const std::strin
                        store.get_key_namespace().qualify_key(key));
 }
 
+Task<Status> write_metadata_object(ObjectStore& store, std::string key, SharedBytes body, Duration retry_timeout) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await write_verified_object(store, std::move(key), std::move(body), retry_timeout));
+  co_return Status();
+}
+
 // MinIO deletes an object with unreadable metadata only after an unconditional PUT has replaced it. An empty object is
 // no valid claim, so a late duplicate of that PUT has the effect of a late deletion.
 Task<Status> delete_undeliverable_claim(ObjectStore& store) {
@@ -341,10 +346,8 @@ Task<Result<std::vector<VerifiedPack>>> Destination::read_unchanged_packs() cons
 }
 
 Task<Status> Destination::write_verified_packs(const VerifiedPackList& list) const {
-  const SharedBytes body = share_bytes(encode_object(list));
-  FSTORE_CO_RETURN_IF_ERROR(
-      co_await write_verified_object(store_, get_verified_pack_list_key(own_term_), body, retry_timeout_));
-  co_return Status();
+  return write_metadata_object(store_, get_verified_pack_list_key(own_term_), share_bytes(encode_object(list)),
+                               retry_timeout_);
 }
 
 const PackUsage* Destination::find_previous_pack(PackId pack) const {
@@ -432,12 +435,9 @@ Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
   // If the claim was deleted, an interrupted run may have used the same names.
   for (const PutRequest& object : objects) std::erase(unneeded_keys_, key_namespace_.qualify_key(object.key));
   std::erase(unneeded_keys_, key_namespace_.qualify_key(get_verified_pack_list_key(own_term_)));
-  const auto write_object_at = [&](size_t index) -> Task<Status> {
-    FSTORE_CO_RETURN_IF_ERROR(
-        co_await write_verified_object(store_, objects[index].key, objects[index].body, retry_timeout_));
-    co_return Status();
-  };
-  co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, write_object_at);
+  co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {
+    return write_metadata_object(store_, objects[index].key, objects[index].body, retry_timeout_);
+  });
 }
 
 Task<Result<std::string>> Destination::replace_object(std::string key, std::optional<std::string> etag,

@@ -57,12 +57,6 @@ class DatabaseRewriter {
     return inspect::retry_while_unavailable(options_.timeout, std::move(attempt), options_.corruption_timeout);
   }
 
-  template <typename T>
-  static Result<T> allow_retry_if_collected(Result<T> result) {
-    if (has_error_code(result, ErrorCode::kNotFound)) result.error().code = ErrorCode::kUnavailable;
-    return result;
-  }
-
   Task<Result<Position>> find_log_end() {
     const Result<Root> root = co_await inspect::read_root(store_);
     FSTORE_CO_RETURN_IF_ERROR(root);

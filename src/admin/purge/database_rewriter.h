@@ -30,6 +30,13 @@ struct RewriteSummary {
   uint64_t moved_bytes = 0;
 };
 
+// The garbage collector may have deleted an object of an outdated root, so the step is repeated with a newer one.
+template <typename T>
+Result<T> allow_retry_if_collected(Result<T> result) {
+  if (has_error_code(result, ErrorCode::kNotFound)) result.error().code = ErrorCode::kUnavailable;
+  return result;
+}
+
 // Sends a request to the current primary. After kUnavailable the request is repeated.
 using PrimaryCaller = absl::AnyInvocable<Task<PurgeReply>(PurgeRequest)>;
 

@@ -1,9 +1,10 @@
 #include "admin/purge/deletion_waiter.h"
 
+#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/inspect/stored_database.h"
-#include "storage/metadata/history_policy.h"
+#include "admin/purge/stored_deadlines.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::purge {
@@ -51,9 +52,10 @@ class DeletionWaiter {
     }
     const KeptCheckpoint* oldest = root_.history.find_oldest_readable();
     if (root_.history_window_ms > 0 && oldest != nullptr && oldest->checkpoint.id < summary_.clean_checkpoint_id) {
-      const HistoryPolicy policy(root_.history_window_ms, get_wall_time_ms());
+      const Result<Duration> delay = co_await store_deadline(store_, root_, summary_);
+      FSTORE_CO_RETURN_IF_ERROR(delay);
       remainder.history = {std::chrono::milliseconds(root_.history_window_ms),
-                           policy.get_expiry_time_ms(root_.history, summary_.clean_checkpoint_id)};
+                           get_wall_time_ms() + to_milliseconds(*delay)};
       co_return remainder;
     }
     FSTORE_CO_RETURN_IF_ERROR(co_await list_old_packs(remainder.keys));
@@ -71,8 +73,7 @@ class DeletionWaiter {
     FSTORE_CO_RETURN_IF_ERROR(root);
     root_ = std::move(*root);
     if (root_.checkpoint.id == catalog_.checkpoint.id) co_return Status();
-    Result<Catalog> catalog = co_await read_catalog(store_, root_);
-    if (has_error_code(catalog, ErrorCode::kNotFound)) catalog.error().code = ErrorCode::kUnavailable;
+    Result<Catalog> catalog = allow_retry_if_collected(co_await read_catalog(store_, root_));
     FSTORE_CO_RETURN_IF_ERROR(catalog);
     catalog_ = std::move(*catalog);
     co_return Status();
@@ -104,9 +105,7 @@ class DeletionWaiter {
     if (!name || name->term == 0) return false;
     if (name->id < first.id) return true;
     // The first checkpoint of a copy is named with a term before that of its log.
-    const bool is_needed = (root_.retains_checkpoint(name->id) && root_.get_checkpoint_name(name->id) == *name) ||
-                           root_.history.holds_checkpoint_object(object.key);
-    return !is_needed && name->term < first.point.next_slot.term;
+    return !needs_checkpoint_object(root_, *name, object.key) && name->term < first.point.next_slot.term;
   }
 
   ObjectStore& store_;
@@ -118,6 +117,11 @@ class DeletionWaiter {
 };
 
 }  // namespace
+
+bool needs_checkpoint_object(const Root& root, CheckpointName name, const std::string& key) {
+  return (root.retains_checkpoint(name.id) && root.get_checkpoint_name(name.id) == name) ||
+         root.history.holds_checkpoint_object(key);
+}
 
 Task<Result<Remainder>> wait_for_deletions(ObjectStore& store, RewriteSummary summary, RewriteOptions options) {
   DeletionWaiter waiter(store, summary, std::move(options));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "admin/purge/database_rewriter.h"
-#include "storage/format/history.h"
+#include "storage/format/root.h"
 
 namespace fstore::purge {
 
@@ -19,6 +19,10 @@ struct Remainder {
   std::vector<LeaseId> exports;    // They postpone deletions.
 };
 
+// `key` is an object of the checkpoint `name`.
+bool needs_checkpoint_object(const Root& root, CheckpointName name, const std::string& key);
+
+// If the history holds the erased rows, it stores their deadline instead of waiting.
 Task<Result<Remainder>> wait_for_deletions(ObjectStore& store, RewriteSummary summary, RewriteOptions options);
 
 }  // namespace fstore::purge

@@ -17,6 +17,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       collector_(collector),
       ages_(context.store, root.root, context.roots.get_observation_time(root.root.ages),
             CheckpointAges::StoreClock::kRootModificationTime),
+      purge_deadlines_(context.store, root.root),
       verifier_(context.store, root.root, collector, options.kept_checkpoint_interval),
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
@@ -134,8 +135,9 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   if (policy.is_checkpoint_due(root) || lacks_intact_checkpoint(root)) {
     std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
   }
-  const uint64_t expired_id =
-      std::max(released_end_id_, ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms)));
+  const Duration window = std::chrono::milliseconds(window_ms);
+  const uint64_t expired_id = std::max({released_end_id_, ages_.find_newest_checkpoint(root.history, window),
+                                        purge_deadlines_.find_newest_checkpoint(root.history, window)});
   const auto remove_checkpoints = [&](uint64_t intact_id, HistoryPolicy::ThinningPredicate may_thin) {
     DatabaseHistory history = root.history;
     policy.remove_checkpoints(history, exports_, expired_id, intact_id, may_thin);

@@ -4,6 +4,7 @@
 #include "cluster/checkpoint/thinning_verifier.h"
 #include "storage/metadata/checkpoint_ages.h"
 #include "storage/metadata/history_policy.h"
+#include "storage/metadata/purge_deadline_tracker.h"
 
 namespace fstore {
 
@@ -48,6 +49,7 @@ class HistoryKeeper {
   StoredRoot& root_;
   GarbageCollector& collector_;
   CheckpointAges ages_;
+  PurgeDeadlineTracker purge_deadlines_;
   ThinningVerifier verifier_;
   PackId next_pack_;                  // At the newest checkpoint.
   absl::btree_set<LeaseId> exports_;  // The same.

@@ -144,13 +144,4 @@ void remove_checkpoints_before(uint64_t checkpoint_id, DatabaseHistory& history,
   if (checkpoints.empty()) history.held_pack_list_key.clear();
 }
 
-uint64_t HistoryPolicy::get_expiry_time_ms(const DatabaseHistory& history, uint64_t checkpoint_id) const {
-  const auto first_later = std::ranges::partition_point(
-      history.checkpoints, [&](const KeptCheckpoint& kept) { return kept.checkpoint.id < checkpoint_id; });
-  if (window_ms_ == 0 || first_later == history.checkpoints.begin()) return now_ms_;
-  const uint64_t next_time_ms = first_later != history.checkpoints.end() ? first_later->time_ms : now_ms_;
-  const uint64_t gap_end_ms = std::max(next_time_ms, std::prev(first_later)->time_ms + get_max_gap_ms(window_ms_));
-  return std::max(now_ms_, gap_end_ms + window_ms_);
-}
-
 }  // namespace fstore

@@ -54,9 +54,8 @@ class HistoryPolicy {
   // `stored_window_ms`, thins the checkpoint `start_id` from find_window_start().
   [[nodiscard]] uint64_t find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,
                                                    uint64_t stored_window_ms) const;
-  // A time by which the history holds no state before the checkpoint `checkpoint_id`, which has been published,
-  // provided that a primary runs and no export delays it.
-  [[nodiscard]] uint64_t get_expiry_time_ms(const DatabaseHistory& history, uint64_t checkpoint_id) const;
+  // Between two kept checkpoints. A state leaves the history at most this long after it has left the window.
+  [[nodiscard]] uint64_t get_widest_gap_ms() const { return get_max_gap_ms(window_ms_); }
 
  private:
   [[nodiscard]] uint64_t get_age_ms(const KeptCheckpoint& kept) const;

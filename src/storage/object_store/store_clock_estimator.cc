@@ -11,7 +11,7 @@ constexpr int64_t kToleranceMs = 2000;
 constexpr Duration kRefusalLifetime = 10min;
 
 int64_t compute_offset_ms(uint64_t time_ms, TimePoint now) {
-  return static_cast<int64_t>(time_ms) - static_cast<int64_t>(to_milliseconds(now.time_since_epoch()));
+  return static_cast<int64_t>(time_ms) - to_milliseconds(now.time_since_epoch());
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ TEST_F(CopyTest, PreviousCopyStaysWholeWhereverARunIsKilled) {
     const CopyResult repeated = run_copy();
     ASSERT_TRUE(repeated) << repeated.error().message;
     EXPECT_EQ(backup_->get_bucket().get_keys("packs/").size(), repeated->copied_count + repeated->kept_count);
-    EXPECT_EQ(backup_->get_bucket().get_keys("checkpoints/").size(), 3);
+    EXPECT_EQ(backup_->get_bucket().get_keys("checkpoints/").size(), 4);
   }
   EXPECT_GT(request_count, 20);
 }

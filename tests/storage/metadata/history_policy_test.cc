@@ -71,7 +71,7 @@ TEST_F(HistoryPolicyTest, StatesAreGoneByTheirExpiryTime) {
   for (int round = 0; round < 20; ++round) {
     run_for(7 * kMinuteMs);
     const uint64_t checkpoint_id = root_.checkpoint.id;
-    const uint64_t delay_ms = make_policy().get_expiry_time_ms(root_.history, checkpoint_id) - now_ms_;
+    const uint64_t delay_ms = kDayMs + make_policy().get_widest_gap_ms();
     EXPECT_LE(delay_ms, kDayMs + kHourMs);
     run_for(delay_ms);
     EXPECT_GE(kept_.front().checkpoint.id, checkpoint_id);

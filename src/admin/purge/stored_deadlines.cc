@@ -1,0 +1,47 @@
+#include "admin/purge/stored_deadlines.h"
+
+#include "storage/format/purge_deadlines.h"
+#include "storage/metadata/history_policy.h"
+#include "storage/metadata/object_update.h"
+
+namespace fstore::purge {
+
+Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, RewriteSummary summary) {
+  const Result<StoredObject> stored_root = co_await store.get_object({std::string(kRootKey)});
+  FSTORE_CO_RETURN_IF_ERROR(stored_root);
+  // The next kept checkpoint can follow the clean one by a whole gap.
+  const uint64_t delay_ms =
+      kStoreTimeResolutionMs + HistoryPolicy(root.history_window_ms, get_wall_time_ms()).get_widest_gap_ms();
+  const uint64_t start_time_ms = stored_root->modification_time_ms.value_or(get_wall_time_ms()) + delay_ms;
+
+  PutRequest request{std::string(kPurgeDeadlinesKey)};
+  const Result<PurgeDeadlines> stored = co_await read_object_for_update<PurgeDeadlines>(store, request);
+  if (!is_object_lost(stored)) FSTORE_CO_RETURN_IF_ERROR(stored);
+  PurgeDeadlines deadlines = stored.value_or(PurgeDeadlines());
+  const auto known =
+      std::ranges::find(deadlines.entries, summary.clean_checkpoint_id, &PurgeDeadline::clean_checkpoint_id);
+  if (known != deadlines.entries.end() && known->first_checkpoint == summary.first_checkpoint) {
+    const uint64_t deadline_ms = known->start_time_ms + root.history_window_ms;
+    const uint64_t now_ms = std::min(get_wall_time_ms(), stored_root->response_time_ms.value_or(UINT64_MAX));
+    co_return std::chrono::milliseconds(deadline_ms - std::min(deadline_ms, now_ms));
+  }
+  std::erase_if(deadlines.entries, [&](const PurgeDeadline& deadline) {
+    return deadline.clean_checkpoint_id <= root.get_oldest_checkpoint().id;
+  });
+  deadlines.entries.push_back({summary.first_checkpoint, summary.clean_checkpoint_id, start_time_ms});
+  request.body = share_bytes(encode_object(deadlines));
+  FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
+  co_return std::chrono::milliseconds(delay_ms + root.history_window_ms);
+}
+
+Task<Result<std::optional<RewriteSummary>>> read_last_purge(ObjectStore& store) {
+  const Result<PurgeDeadlines> deadlines =
+      co_await read_object<PurgeDeadlines>(store, {std::string(kPurgeDeadlinesKey)});
+  if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return std::nullopt;
+  FSTORE_CO_RETURN_IF_ERROR(deadlines);
+  if (deadlines->entries.empty()) co_return std::nullopt;
+  const PurgeDeadline last = std::ranges::max(deadlines->entries, {}, &PurgeDeadline::clean_checkpoint_id);
+  co_return RewriteSummary{last.first_checkpoint, last.clean_checkpoint_id};
+}
+
+}  // namespace fstore::purge

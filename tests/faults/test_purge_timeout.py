@@ -1,0 +1,25 @@
+"""`fstore purge --timeout` also limits the retries of a single request."""
+
+import time
+
+import pytest
+
+from harness.transfer import run_command
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("has_pending_write", [False, True])
+def test_purge_on_a_full_store_fails_after_its_timeout(cluster, has_pending_write):
+    primary = cluster.start_primary()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "a", "1", "b", "2"))
+    primary.wait_for_checkpoint(client.write("ROW.DEL", "t", "a"))
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+    if has_pending_write:
+        client.send("ROW.PUT", "t", "c", "3")
+    start_time = time.monotonic()
+    result = run_command(cluster, "purge", timeout="2s")
+    assert time.monotonic() - start_time < 20
+    assert result.returncode == 1
+    assert "InsufficientStorage" in result.stderr
