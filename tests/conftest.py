@@ -65,18 +65,7 @@ def find_released_binary(pytestconfig: pytest.Config, version: str) -> Path:
 
 @pytest.fixture(scope="session")
 def released_binary(pytestconfig: pytest.Config) -> Path:
-    return find_released_binary(pytestconfig, "0.2.0")
-
-
-@pytest.fixture(scope="session")
-def third_release_binary(pytestconfig: pytest.Config) -> Path:
-    return find_released_binary(pytestconfig, "0.3.0")
-
-
-@pytest.fixture(scope="session", params=["0.2.0", "0.3.0"])
-def compatible_binary(request: pytest.FixtureRequest) -> Path:
-    """Each release whose nodes can run together with those of this version."""
-    return find_released_binary(request.config, request.param)
+    return find_released_binary(pytestconfig, "0.4.0")
 
 
 @pytest.fixture(scope="session")

@@ -41,7 +41,7 @@ def clone_directory(source: Path, target: Path) -> None:
 class CacheAudit(Audit):
     """Four nodes with far less memory than data, one of them without a disk, and a node that has only a disk.
 
-    The database starts in stored format 1. A copy of its prefix runs beside it, on clones of its cache directories. The
+    The database starts in stored format 4. A copy of its prefix runs beside it, on clones of its cache directories. The
     copy has the same database id, users and member list, and its own clients write other values to the same rows.
     """
 
@@ -57,7 +57,7 @@ class CacheAudit(Audit):
 
     def _start_nodes(self) -> list[Node]:
         nodes = [
-            self._start_node("primary", create_format=1, **MEMBER_OPTIONS),
+            self._start_node("primary", create_format=4, **MEMBER_OPTIONS),
             self._start_node("follower", promotable=True, drain_period="500ms", **MEMBER_OPTIONS),
             self._start_node("follower", promotable=True, **READER_OPTIONS),
             self._start_node("follower", threads=1, drain_period="500ms", **MEMBER_OPTIONS),

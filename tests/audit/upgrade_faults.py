@@ -6,14 +6,12 @@ from dataclasses import replace
 from pathlib import Path
 
 from audit.cache_faults import MEMBER_OPTIONS, CacheAudit
-from audit.checker import History
 from audit.faults import Audit
 from audit.tools import SHORT_LEASE_S
 from harness.cluster import Cluster, Node
 from harness.waiting import wait_until
 
 FAULTS_PER_STEP = 3
-OLD_VERSION_ERRORS = ("ERR unknown command 'ROW.COUNT'", "ERR syntax error: unknown option 'KEYSONLY'")
 
 
 class UpgradeAudit(Audit):
@@ -29,17 +27,6 @@ class UpgradeAudit(Audit):
         self._tool_link.symlink_to(released_binary)
         self._environment = replace(self._environment, tools=replace(self._environment.tools, binary=self._tool_link))
         self.kept_disk_count = 0  # The upgraded nodes that have more on their disks than they have written.
-        self._last_upgrade_time = 0.0
-
-    def record_history(self, is_long: bool) -> History:
-        """Omits the requests that the old version does not know."""
-        history = super().record_history(is_long)
-        history.operations[:] = [
-            each
-            for each in history.operations
-            if each.result not in OLD_VERSION_ERRORS or each.send_time > self._last_upgrade_time
-        ]
-        return history
 
     def _start_nodes(self) -> list[Node]:
         return [
@@ -65,7 +52,6 @@ class UpgradeAudit(Audit):
     def _upgrade_node(self) -> None:
         info = self._get_info(self._replace_binary(self._released_binary, self._new_binary))
         self.kept_disk_count += info["disk_cache_bytes"] > 2 * info["disk_cache_bytes_written_total"]
-        self._last_upgrade_time = time.monotonic()
 
     def _downgrade_node(self) -> None:
         self._replace_binary(self._new_binary, self._released_binary)

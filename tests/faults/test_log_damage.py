@@ -7,6 +7,7 @@ import pytest
 
 from harness.client import WAIT, get_error_code
 from harness.cluster import Cluster
+from harness.releases import start_released_primary
 from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import run_command, run_successfully
 from harness.waiting import wait_until
@@ -46,12 +47,17 @@ def wait_for_error_or_service(node, text):
     wait_until(lambda: text in node.read_log() or node.has_info(state="serving"), f"{node} serves or logs {text}")
 
 
+@pytest.fixture
+def primary(cluster, request, stored_format):
+    binary = request.getfixturevalue("released_binary" if stored_format < 4 else "binary")
+    return start_released_primary(cluster, binary, **NO_CHECKPOINTS, create_format=stored_format)
+
+
 @pytest.mark.parametrize(
     ("stored_format", "lost_count", "later_count"),
-    [(4, 1, 1), (4, 40, 1), (4, 66, 16), (3, 1, 32), (4, 66, 1)],
+    [(4, 1, 1), (4, 40, 1), (4, 66, 16), pytest.param(3, 1, 32, marks=pytest.mark.released), (4, 66, 1)],
 )
-def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stored_format, lost_count, later_count):
-    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
+def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, primary, lost_count, later_count):
     write_rows(primary, 4 + lost_count + later_count)
     primary.kill()
     lost_objects = {key: cluster.store.get_object(key) for key in list_first_term(cluster)[5 : 5 + lost_count]}
@@ -74,19 +80,17 @@ def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stor
     assert count_rows(primary) == 4 + lost_count + later_count
 
 
-@pytest.mark.parametrize("stored_format", [3, 4])
-def test_damaged_segment_after_an_empty_slot_blocks_a_start_only_if_it_could_prove_a_loss(cluster, stored_format):
-    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
+def test_damaged_segment_after_an_empty_slot_blocks_a_start_because_it_could_prove_a_loss(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
     write_rows(primary, 3)
     primary.kill()
     empty_key, damaged_key = list_first_term(cluster)[-2:]
     cluster.store.delete_object(empty_key)
     cluster.store.put_object(damaged_key, cluster.store.get_object(damaged_key)[:-1])
     primary.restart()
-    if stored_format == 4:
-        wait_for_error_or_service(primary, damaged_key)
-        assert primary.has_info(state="recovering")
-        cluster.store.delete_object(damaged_key)
+    wait_for_error_or_service(primary, damaged_key)
+    assert primary.has_info(state="recovering")
+    cluster.store.delete_object(damaged_key)
     primary.wait_until_primary()
     assert count_rows(primary) == 1
 
@@ -154,14 +158,15 @@ def test_follower_that_applied_an_undeliverable_segment_takes_over(cluster, inde
     assert count_rows(cluster.start_follower()) == 21
 
 
-def test_late_segment_of_a_replaced_database_proves_no_loss(cluster):
-    replaced = cluster.start_primary(**NO_CHECKPOINTS, create_format=3)
+@pytest.mark.released
+def test_late_segment_of_a_replaced_database_proves_no_loss(cluster, released_binary):
+    replaced = start_released_primary(cluster, released_binary, **NO_CHECKPOINTS, create_format=3)
     write_rows(replaced, 80)
     replaced.kill()
     late_objects = {key: cluster.store.get_object(key) for key in list_first_term(cluster)[-3:]}
     for key in cluster.store.list_objects():
         cluster.store.delete_object(key)
-    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=3)
+    primary = start_released_primary(cluster, released_binary, **NO_CHECKPOINTS, create_format=3)
     write_rows(primary, 3)
     for key, body in late_objects.items():
         cluster.store.put_object(key, body)

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.releases import upload_fixture
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, read_tables, run_command, run_successfully, start_command, write_tables
@@ -13,6 +14,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.page_store
 
 OLD_TABLES = {b"old": {b"key": b"old value"}}
+SECRET = random.Random(1).randbytes(64)
 NEW_TABLES = {b"new": {b"key": b"new value"}}
 
 
@@ -239,47 +241,44 @@ def interrupt_run(cluster, position, method, path_part):
     run.kill()
 
 
-def check_purge_after_interrupted_run(cluster, first_binary, method, path_part):
-    secret = random.Random(1).randbytes(64)
-    client = cluster.start_primary(create_format=3, create_history="1h").connect()
+def check_purge_after_interrupted_run(cluster, position, method, path_part):
     url = format_backup_url(cluster.store_port)
-    position = write_tables(client, OLD_TABLES | {b"erased": {b"key": secret}})
-    binary, cluster.binary = cluster.binary, first_binary
-    run_successfully(cluster, "copy", to=url)
-    cluster.binary = binary
     interrupt_run(cluster, position, method, path_part)
 
     cluster.start_primary(store=url, **SHORT_RETENTION).connect().write("TABLE.DROP", "erased")
     run_successfully(cluster, "history", store=url, keep="0")
-    assert "the store no longer holds the purged rows" in run_successfully(cluster, "purge", store=url)
-    assert [key for key in cluster.store.list_objects("backup/packs/") if secret in cluster.store.get_object(key)] == []
+    output = run_successfully(cluster, "purge", store=url, forget="unrecorded")
+    assert "the store no longer holds the purged rows" in output
+    assert [key for key in cluster.store.list_objects("backup/packs/") if SECRET in cluster.store.get_object(key)] == []
     assert read_copy(cluster, url) == OLD_TABLES
 
 
 @pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
-def test_purge_deletes_the_objects_of_an_interrupted_run(cluster, binary, method, path_part):
-    check_purge_after_interrupted_run(cluster, binary, method, path_part)
+def test_purge_deletes_the_objects_of_an_interrupted_run(cluster, method, path_part):
+    client = cluster.start_primary(create_history="1h").connect()
+    position = write_tables(client, OLD_TABLES | {b"erased": {b"key": SECRET}})
+    run_successfully(cluster, "copy", to=format_backup_url(cluster.store_port))
+    check_purge_after_interrupted_run(cluster, position, method, path_part)
 
 
-@pytest.mark.released
-@pytest.mark.parametrize("compatible_binary", ["0.3.0"], indirect=True)
 @pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
-def test_purge_deletes_the_objects_of_an_interrupted_run_to_a_released_backup(
-    cluster, compatible_binary, method, path_part
-):
-    check_purge_after_interrupted_run(cluster, compatible_binary, method, path_part)
+def test_purge_deletes_the_objects_of_an_interrupted_run_to_a_released_backup(cluster, method, path_part):
+    upload_fixture(cluster, "backup-0.3.0")
+    position = cluster.start_primary().get_info()["applied_position"]
+    check_purge_after_interrupted_run(cluster, position, method, path_part)
 
 
-@pytest.mark.released
-@pytest.mark.parametrize("compatible_binary", ["0.3.0"], indirect=True)
-def test_copy_alternates_between_two_released_backups(cluster, binary, compatible_binary):
-    cluster.binary = compatible_binary
-    client = cluster.start_primary(checkpoint_interval="1h", create_history="1h").connect()
+def test_released_backup_is_updated_incrementally(cluster):
+    upload_fixture(cluster, "backup-0.3.0")
+    cluster.start_primary()
     url = format_backup_url(cluster.store_port)
-    client.write("TABLE.CREATE", "t")
-    for name in "ab":
-        run_successfully(cluster, "copy", to=f"{url}-{name}", position=client.write("ROW.PUT", "t", "key", name))
-    cluster.binary = binary
+    assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
+    assert read_copy(cluster, url) == OLD_TABLES | {b"erased": {b"key": SECRET}}
+
+
+def test_copy_alternates_between_two_released_backups(cluster):
+    upload_fixture(cluster, "sibling-backups-0.3.0")
+    url = format_backup_url(cluster.store_port)
     for name in "ab":
         run_successfully(cluster, "copy", store=f"{url}-{name}", to=url)
         assert read_copy(cluster, url) == {b"t": {b"key": name.encode()}}

@@ -79,11 +79,10 @@ def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluste
     assert_database_has(cluster, OLD_TABLES)
 
 
-@pytest.mark.parametrize(("stored_format", "key_part"), [(4, "/packs/"), (3, "/packs/"), (4, "/log/")])
-def test_late_puts_spare_the_recreated_database(cluster, stored_format, key_part):
+@pytest.mark.parametrize("key_part", ["/packs/", "/log/"])
+def test_late_puts_spare_the_recreated_database(cluster, key_part):
     gate = start_request_gate(cluster)
-    options = {"create_format": stored_format} if stored_format < 4 else {}
-    old_primary = cluster.start_primary(store=format_store_url(gate.port), **options)
+    old_primary = cluster.start_primary(store=format_store_url(gate.port))
     gate.hold_from("PUT", key_part)
     client = old_primary.connect()
     for command in [("MULTI",), ("TABLE.CREATE", "old"), ("ROW.PUT", "old", "key", "old value"), ("EXEC",)]:
@@ -91,7 +90,7 @@ def test_late_puts_spare_the_recreated_database(cluster, stored_format, key_part
     gate.wait_until_holding()
 
     delete_all_objects(cluster)
-    primary = cluster.start_primary(**options)
+    primary = cluster.start_primary()
     if key_part == "/log/":
         gate.release_requests()
     primary.wait_for_checkpoint(write_tables(primary.connect(), NEW_TABLES))
@@ -100,9 +99,8 @@ def test_late_puts_spare_the_recreated_database(cluster, stored_format, key_part
     assert_database_has(cluster, NEW_TABLES)
 
 
-@pytest.mark.parametrize("options", [{}, {"create_format": 3}], ids=["format 4", "format 3"])
-def test_import_spares_the_recreated_database(cluster, tmp_path, options):
-    old_primary = cluster.start_primary(**options)
+def test_import_spares_the_recreated_database(cluster, tmp_path):
+    old_primary = cluster.start_primary()
     gate = start_request_gate(cluster)
     gate.hold_from("PUT", IMPORTED_PACK_PREFIX)
     old_path = write_shuffled_file(tmp_path / "old.jsonl", OLD_TABLES)
@@ -111,7 +109,7 @@ def test_import_spares_the_recreated_database(cluster, tmp_path, options):
     old_primary.kill()
 
     delete_all_objects(cluster)
-    cluster.start_primary(**options)
+    cluster.start_primary()
     run_successfully(cluster, "import", write_shuffled_file(tmp_path / "new.jsonl", NEW_TABLES))
     gate.release_requests()
     assert importer.wait_for_exit() == 1

@@ -25,9 +25,8 @@ def get_window(cluster):
     return run_successfully(cluster, "history").splitlines()[0]
 
 
-@pytest.mark.parametrize("stored_format", [3, 4])
-def test_repair_of_the_root_preserves_the_window(cluster, stored_format):
-    primary = cluster.start_primary(use_proxies=True, create_history="1h", create_format=stored_format)
+def test_repair_of_the_root_preserves_the_window(cluster):
+    primary = cluster.start_primary(use_proxies=True, create_history="1h")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     primary.pause()
     primary.peer_proxy.refuse_new_connections()
@@ -40,7 +39,7 @@ def test_repair_of_the_root_preserves_the_window(cluster, stored_format):
 
 
 def test_repair_of_the_root_preserves_the_stored_format(cluster):
-    primary = cluster.start_primary(create_format=3)
+    primary = cluster.start_primary(create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     gate = start_request_gate(cluster)
     gate.hold_from("PUT", "/root")
@@ -103,7 +102,7 @@ def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
 
 
 def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster):
-    primary = cluster.start_primary(create_format=3)
+    primary = cluster.start_primary(create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     outdated_root = cluster.store.get_object("root")
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"], "key_contains": ".root"})
@@ -118,11 +117,11 @@ def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster
 
 
 def test_upgrade_succeeds_on_a_slow_store(cluster):
-    primary = cluster.start_primary(create_format=3)
+    primary = cluster.start_primary(create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     gate = start_request_gate(cluster)
     gate.admit_request = lambda _: time.sleep(0.9)
-    assert "from 3 to 5" in run_successfully(cluster, "upgrade", store=format_store_url(gate.port))
+    assert "from 4 to 5" in run_successfully(cluster, "upgrade", store=format_store_url(gate.port))
 
 
 def test_primary_that_restores_its_root_preserves_the_window(cluster):

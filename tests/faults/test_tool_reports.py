@@ -279,23 +279,8 @@ def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     wait_until(lambda: read_node_states(cluster) == (0, states), "the cluster is healthy again")
 
 
-@pytest.mark.released
-def test_status_ignores_the_stored_nodes_under_a_released_primary(cluster, binary, compatible_binary):
-    primary = cluster.start_primary(create_format=2)
-    wait_until_nodes_are_stored(cluster, [primary.address])
-    primary.kill()
-    cluster.binary = compatible_binary
-    successor = cluster.start_primary()
-    cluster.binary = binary
-    wait_until(lambda: read_node_states(cluster) == (0, {successor.address: "serving"}), "the cluster is healthy", 30)
-
-
-@pytest.mark.parametrize(
-    "stored_format",
-    [4, pytest.param(3, marks=pytest.mark.xfail(reason="no object records an older catalog", strict=False))],
-)
-def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster, stored_format):
-    primary = cluster.start_primary(checkpoint_interval="50ms", create_format=stored_format)
+def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
+    primary = cluster.start_primary(checkpoint_interval="50ms")
     client = primary.connect()
 
     def write_and_list_older_catalogs():

@@ -11,9 +11,8 @@ ROW_BYTES = sum(len(key) + len(value) for key, value in ROWS.items())
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize(("stored_format", "is_compressed"), [(1, False), (2, True)])
-def test_pages_are_compressed_only_where_the_format_allows_it(cluster, tmp_path, stored_format, is_compressed):
-    primary = cluster.start_primary(create_format=stored_format)
+def test_imports_and_checkpoints_compress_their_pages(cluster, tmp_path):
+    primary = cluster.start_primary()
     path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": ROWS})
     run_successfully(cluster, "import", commit=int(run_successfully(cluster, "import", path, stage=True)))
     changes = {key: value + b" " for key, value in list(ROWS.items())[::2]}
@@ -22,7 +21,7 @@ def test_pages_are_compressed_only_where_the_format_allows_it(cluster, tmp_path,
 
     for prefix, plain_bytes in [(IMPORTED_PACK_PREFIX, ROW_BYTES), ("packs/0000", ROW_BYTES // 2)]:
         stored_bytes = sum(cluster.store.list_objects(prefix).values())
-        assert 0 < stored_bytes < plain_bytes / 2 if is_compressed else stored_bytes > plain_bytes
+        assert 0 < stored_bytes < plain_bytes / 2
     assert read_tables(cluster.start_follower().connect()) == {b"t": ROWS | changes}
     run_successfully(cluster, "inspect", verify=True)
     exported = [row for row in map(json.loads, run_successfully(cluster, "export").splitlines()) if "key" in row]

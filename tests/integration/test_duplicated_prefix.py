@@ -38,7 +38,7 @@ def duplicate_prefix(cluster):
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
 def test_duplicate_refuses_the_later_tokens_of_the_original(cluster, is_upgraded):
-    original, shared_token = start_original(cluster, **({"create_format": 2} if is_upgraded else {}))
+    original, shared_token = start_original(cluster, **({"create_format": 4} if is_upgraded else {}))
     run_successfully(cluster, "upgrade")
     url = duplicate_prefix(cluster)
     foreign_token = original.connect().write("ROW.PUT", "orders", "1001", "paid")

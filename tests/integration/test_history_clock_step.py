@@ -1,6 +1,5 @@
 """A forward step of a wall clock that the store and the nodes share must not expire history inside the window."""
 
-import itertools
 import os
 import subprocess
 import time
@@ -10,6 +9,7 @@ import pytest
 
 from harness.boot_id import REBOOT_LIBRARY_SOURCE
 from harness.clock import preload_clock_library
+from harness.releases import start_released_primary
 from harness.store import format_store_url
 from harness.transfer import run_command
 
@@ -18,24 +18,29 @@ WINDOW_S = 24 * 3600
 
 @pytest.mark.page_store
 @pytest.mark.parametrize(
-    ("event", "stored_format"),
+    "event",
     [
-        *itertools.product(["takeover", "full_store"], [3, 4]),
-        ("restart", 4),
-        ("reboot", 4),
-        ("restart_on_full_store", 4),
-        ("keep", 4),
-        pytest.param("restart", 3, marks=pytest.mark.xfail(reason="the root has no ages", strict=False)),
+        "takeover",
+        "full_store",
+        "restart",
+        "reboot",
+        "restart_on_full_store",
+        "keep",
+        pytest.param("migration", marks=pytest.mark.released),
     ],
 )
-def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_format):
+def test_history_survives_a_forward_clock_step(cluster, request, tmp_path, event):
     set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE if event == "reboot" else "")
     store = cluster.start_store()
     store.arguments[:0] = ["env", *(f"{name}={value}" for name, value in cluster.node_environment.items())]
     store.restart()
     store.wait_until_serving()
     options = {"retention": "2s", "snapshot_timeout": "1s"}
-    primary = cluster.start_primary(create_history="24h", create_format=stored_format, **options)
+    if event == "migration":
+        released_binary = request.getfixturevalue("released_binary")
+        primary = start_released_primary(cluster, released_binary, create_history="24h", create_format=3, **options)
+    else:
+        primary = cluster.start_primary(create_history="24h", **options)
     follower = cluster.start_follower(promotable=True, **options) if event == "takeover" else None
     writer = primary.connect()
     writer.write("TABLE.CREATE", "orders")
@@ -74,14 +79,11 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_
     assert "original" in result.stdout
 
 
-@pytest.mark.parametrize(
-    ("error_s", "stored_format"),
-    [pytest.param(0, 4, id="control_no_error"), pytest.param(3600, 3, id="control_format_3"), (3600, 4)],
-)
-def test_time_after_the_correction_includes_earlier_writes(cluster, tmp_path, error_s, stored_format):
+@pytest.mark.parametrize("error_s", [pytest.param(0, id="control_no_error"), 3600])
+def test_time_after_the_correction_includes_earlier_writes(cluster, tmp_path, error_s):
     """The target lies between the correction of a clock that was ahead and the next write."""
     set_clock_offset = preload_clock_library(cluster, tmp_path)
-    primary = cluster.start_primary(create_history="24h", create_format=stored_format)
+    primary = cluster.start_primary(create_history="24h")
     writer = primary.connect()
 
     def write_value(value):
@@ -113,14 +115,11 @@ def test_time_after_the_correction_includes_earlier_writes(cluster, tmp_path, er
         assert "ambiguous" in result.stderr
 
 
-@pytest.mark.parametrize(
-    ("step_s", "stored_format"),
-    [pytest.param(0, 4, id="control_no_step"), pytest.param(30, 3, id="control_format_3"), (30, 4)],
-)
-def test_time_before_the_step_excludes_later_writes(cluster, tmp_path, monkeypatch, step_s, stored_format):
+@pytest.mark.parametrize("step_s", [pytest.param(0, id="control_no_step"), 30])
+def test_time_before_the_step_excludes_later_writes(cluster, tmp_path, monkeypatch, step_s):
     """The last checkpoint before an idle period is published within the repeated time range."""
     set_clock_offset = preload_clock_library(cluster, tmp_path)
-    primary = cluster.start_primary(create_history="24h", create_format=stored_format)
+    primary = cluster.start_primary(create_history="24h")
     writer = primary.connect()
     primary.wait_for_checkpoint(writer.write("TABLE.CREATE", "orders", "other"))
     set_clock_offset(60)  # The forward steps simulate elapsed time.

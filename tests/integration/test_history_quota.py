@@ -34,17 +34,9 @@ def assert_later_positions_are_restorable(cluster, primary):
     wait_until(lambda: run_command(cluster, "inspect", verify=True).returncode == 0, "no object is missing", 5)
 
 
-@pytest.mark.parametrize(
-    ("refused_key", "has_primary", "stored_format"),
-    [
-        ("", True, 4),
-        ("", False, 4),
-        ("root", True, 4),
-        pytest.param("", True, 3, marks=pytest.mark.xfail(reason="a primary of 0.3.0 could follow", strict=False)),
-    ],
-)
-def test_log_is_deleted_after_the_window(cluster, refused_key, has_primary, stored_format):
-    primary, _writer, log_keys = fill_store(cluster, f"{WINDOW_S}s", refused_key, create_format=stored_format)
+@pytest.mark.parametrize(("refused_key", "has_primary"), [("", True), ("", False), ("root", True)])
+def test_log_is_deleted_after_the_window(cluster, refused_key, has_primary):
+    primary, _writer, log_keys = fill_store(cluster, f"{WINDOW_S}s", refused_key)
     fill_time = time.monotonic()
     last_key = max(log_keys)
     if not has_primary:

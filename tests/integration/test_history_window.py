@@ -8,6 +8,7 @@ from datetime import datetime, timedelta
 import pytest
 
 from harness.client import ErrorReply
+from harness.releases import start_released_primary
 from harness.request_gate import start_request_gate
 from harness.store import PREFIX, format_store_url
 from harness.transfer import (
@@ -182,17 +183,12 @@ def test_keep_needs_its_right_on_a_full_store(secure):
 
 
 @pytest.mark.page_store
-@pytest.mark.parametrize(
-    "stored_format",
-    [4, pytest.param(3, marks=pytest.mark.xfail(reason="a primary of 0.3.0 could still commit it", strict=False))],
-)
-def test_expired_import_is_deleted_from_a_store_that_refuses_every_put(cluster, tmp_path, stored_format):
-    cluster.start_primary(create_format=stored_format, **SHORT_RETENTION)
+def test_expired_import_is_deleted_from_a_store_that_refuses_every_put(cluster, tmp_path):
+    cluster.start_primary(**SHORT_RETENTION)
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
     run_successfully(cluster, "import", path, stage=True, lease="5s")
     cluster.page_store.set_faults(FULL_STORE)
-    timeout_s = 12 if stored_format == 3 else 60
-    wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the packs are deleted", timeout_s)
+    wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the packs are deleted", 60)
 
 
 @pytest.mark.page_store
@@ -227,10 +223,15 @@ def test_refused_abort_leaves_the_import_committable(cluster, tmp_path):
 
 
 @pytest.mark.page_store
-def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, tmp_path):
-    cluster.start_primary(create_format=3, **SHORT_RETENTION, write_timeout="1s")
+@pytest.mark.released
+def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, released_binary, tmp_path):
+    primary = start_released_primary(cluster, released_binary, create_format=3, **SHORT_RETENTION, write_timeout="1s")
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    binary, cluster.binary = cluster.binary, released_binary
     import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    cluster.binary = binary
+    primary.restart()
+    primary.wait_until_primary()
     cluster.page_store.set_faults(FULL_STORE)
     assert run_command(cluster, "import", abort=import_id, retry_timeout="2s").returncode == 1
 

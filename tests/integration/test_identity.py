@@ -298,19 +298,17 @@ def test_python_client_does_not_read_from_another_database_at_a_listed_address(c
 def test_primary_that_cannot_answer_a_challenge_is_not_trusted(cluster, binary, first_release_binary, import_file):
     cluster.start_store()
     cluster.binary = first_release_binary
-    primary = start_original(cluster)
+    start_original(cluster)
     cluster.binary = binary
     follower = cluster.start_follower(promotable=True)
-    wait_until(lambda: "it runs fstore 0.1.0" in follower.read_log(), "the follower names the cause")
+    wait_until(
+        lambda: "it runs a version of fstore before 0.4.0" in follower.read_log(), "the follower names the cause"
+    )
     reader = follower.connect()
     assert "primary=unknown " in reader.expect_error("READONLY", "ROW.PUT", "table", "key", "v").text
     assert run_command(cluster, "import", import_file, replace=True, retry_timeout="1s").returncode == 1
     assert run_command(cluster, "export", retry_timeout="1s").returncode == 1
     upgrade = run_command(cluster, "upgrade", node=follower.address)
-    assert (upgrade.returncode, primary.address in upgrade.stderr, follower.address in upgrade.stderr) == (
-        1,
-        True,
-        False,
-    )
+    assert (upgrade.returncode, "has stored format 1" in upgrade.stderr) == (1, True)
     assert read_tables(reader) == ORIGINAL
     assert follower.has_info(role="follower", term=1)

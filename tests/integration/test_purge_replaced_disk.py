@@ -1,7 +1,6 @@
 """`fstore purge` names every disk cache that it has not erased."""
 
 import os
-import re
 import shutil
 import time
 
@@ -64,44 +63,6 @@ def test_purge_names_a_stopped_node_whose_disk_was_cloned(cluster, has_node_opti
     result = run_command(cluster, "purge", **({"node": follower.address} if has_node_option else {}))
     assert result.returncode == 3, result.stdout
     assert f"not erased: node {follower.address}" in result.stdout
-
-
-@pytest.mark.released
-def test_purge_names_a_replaced_disk_of_a_released_node(cluster, third_release_binary):
-    client, follower = start_follower_with_row(cluster, create_format=3)
-    follower.arguments[0] = str(third_release_binary)
-    restart_with_empty_disk(cluster, follower)
-    wait_until(lambda: follower.get_info()["cache_members_connected"] == 1, "the primary knows the new disk")
-    client.write("TABLE.DROP", "orders")
-    result = run_command(cluster, "purge")
-    assert result.returncode == 3, result.stdout
-    assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
-    assert run_command(cluster, "purge", caches_only=True, forget=follower.address).returncode == 0
-
-
-@pytest.mark.released
-def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster, binary, third_release_binary):
-    client, follower = start_follower_with_row(cluster, create_format=3)
-    for path in (third_release_binary, binary):
-        follower.arguments[0] = str(path)
-        follower.restart()
-        follower.wait_until_serving()
-        time.sleep(1.5)  # The primary records the disk.
-    client.write("TABLE.DROP", "orders")
-    result = run_command(cluster, "purge")
-    assert not MarkerSearch(MARKER).search_files(cluster.directory / "old-cache")
-    assert result.returncode == 0, result.stdout
-
-
-@pytest.mark.xfail(reason="0.3.0 announces the same on this disk as on an empty one", strict=False)
-@pytest.mark.released
-def test_purge_succeeds_while_a_node_is_rolled_back_on_the_same_disk(cluster, third_release_binary):
-    _, follower = start_follower_with_row(cluster, create_format=3)
-    follower.arguments[0] = str(third_release_binary)
-    follower.restart()
-    follower.wait_until_serving()
-    time.sleep(1.5)  # The primary records the disk.
-    assert run_command(cluster, "purge").returncode == 0
 
 
 def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(cluster):
@@ -185,38 +146,3 @@ def test_node_serves_but_is_not_erased_with_unused_hot_pages_that_it_cannot_dele
     follower.wait_until_serving()
     assert run_command(cluster, "purge", "--caches-only").returncode == 0
     assert MarkerSearch(MARKER).search_files(directory.parent) == []
-
-
-@pytest.mark.released
-def test_purge_names_a_disk_whose_node_stopped_before_the_upgrade(cluster, binary, third_release_binary):
-    cluster.binary, options = third_release_binary, SHORT_RETENTION | {"disk_cache": "16MiB"}
-    primary = cluster.start_primary(create_format=3, **SHORT_RETENTION)
-    follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", **options)
-    (key,) = wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
-    follower.stop()
-    cluster.binary, primary.arguments[0] = binary, str(binary)
-    primary.arguments += ["--cache-dir", str(cluster.directory / "new-cache"), "--disk-cache", "16MiB"]
-    old_members = cluster.store.get_object(key)
-    primary.restart()
-    primary.wait_until_primary()
-    wait_until(lambda: cluster.store.get_object(key) != old_members, "the primary replaces the members")
-    result = run_command(cluster, "purge")
-    assert result.returncode == 3, result.stdout
-    (disk_id,) = re.findall("not erased: disk cache ([0-9a-f]+)", result.stdout)
-    assert run_command(cluster, "purge", caches_only=True, forget=disk_id).returncode == 0
-
-
-@pytest.mark.released
-def test_purge_succeeds_after_an_upgrade_of_nodes_that_keep_their_disks(cluster, binary, third_release_binary):
-    cluster.binary = third_release_binary
-    primary = cluster.start_primary(create_format=3, **SHORT_RETENTION)
-    follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", disk_cache="16MiB", **SHORT_RETENTION)
-    wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
-    cluster.binary = binary
-    for node in (follower, primary):
-        node.arguments[0] = str(binary)
-        node.restart()
-        node.wait_until_serving()
-    wait_until(lambda: primary.get_info()["cache_members_connected"] == 1, "the follower reconnects")
-    result = run_command(cluster, "purge")
-    assert result.returncode == 0, result.stdout

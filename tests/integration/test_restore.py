@@ -220,12 +220,10 @@ def test_new_database_keeps_a_day(cluster):
     assert history["log_bytes"] == sum(cluster.store.list_objects("log/0000000001/").values())
 
 
-def test_upgraded_database_keeps_nothing_until_a_window_is_set(cluster):
-    primary = start_primary(cluster, create_format=2)
+def test_database_without_a_history_keeps_nothing_until_a_window_is_set(cluster):
+    primary = start_primary(cluster, window="0s")
     client = primary.connect()
     early_position = write_tables(client, {b"t": {b"k": b"early"}})
-    assert_failure(cluster, "run fstore upgrade", "history", keep="1h")
-    run_successfully(cluster, "upgrade")
     assert_failure(cluster, "has no history", "export", position=early_position)
 
     assert "window: 1h" in run_successfully(cluster, "history", keep="1h")

@@ -1,17 +1,26 @@
 """Databases that earlier versions stored must open whole, and stay writable."""
 
 import json
-from pathlib import Path
 
 import pytest
 
 from fixtures.contents import describe_rows
 from harness.client import LATEST
+from harness.erasure import MarkerSearch
 from harness.process import run_program
+from harness.releases import FIXTURES_DIRECTORY, start_released_primary, upload_fixture
 from harness.store import format_store_url
-from harness.transfer import run_successfully
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully, write_shuffled_file
 
-FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+# Each released stored format has at least one fixture.
+pytestmark = pytest.mark.parametrize(
+    "version", ["format-1", "format-2", "format-3", "release-0.3.0", "format-4", "release-0.4.0"]
+)
+MARKER = b"Zq7xK9vW2mJ4pR8tYb5N"
+
+
+def read_contents(version):
+    return json.loads((FIXTURES_DIRECTORY / version / "contents.json").read_text())
 
 
 def check_contents(node, contents):
@@ -35,13 +44,9 @@ def verify_store(cluster):
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize("version", ["format-1", "format-2", "format-3", "release-0.3.0", "format-4"])
 def test_stored_database_opens_whole(cluster, version):
-    contents = json.loads((FIXTURES_DIRECTORY / version / "contents.json").read_text())
-    objects_directory = FIXTURES_DIRECTORY / version / "objects"
-    store = cluster.start_store()
-    for path in filter(Path.is_file, objects_directory.rglob("*")):
-        store.put_object(path.relative_to(objects_directory).as_posix(), path.read_bytes())
+    contents = read_contents(version)
+    upload_fixture(cluster, version)
     verify_store(cluster)
     follower = cluster.start_follower()
     info = follower.get_info()
@@ -50,6 +55,7 @@ def test_stored_database_opens_whole(cluster, version):
 
     # A new primary checkpoints the log tail, and merges rewritten rows into the stored pages.
     primary = cluster.start_primary()
+    assert primary.has_info(stored_format=4)
     writer = primary.connect()
     for name in map(bytes.fromhex, contents["tables"]):
         if fields := writer.read("ROW.SCAN", name, "LIMIT", 500, *LATEST).result:
@@ -62,3 +68,52 @@ def test_stored_database_opens_whole(cluster, version):
     if past := contents.get("past"):
         run_successfully(cluster, "restore", position=past["position"], replace=True)
         check_contents(follower, past | {"deleted_rows": []})
+
+
+@pytest.mark.released
+def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, released_binary, tmp_path, version):
+    upload_fixture(cluster, version)
+    # It keeps the format, and replaces the address in the root, to which the tools connect.
+    assert start_released_primary(cluster, released_binary).stop() == 0
+    objects, root = cluster.store.list_objects("packs/"), cluster.store.get_object("root")
+    run_successfully(cluster, "history")
+    url = format_store_url(cluster.store_port) + "-copy"
+    run_successfully(cluster, "copy", to=url)
+    copy = cluster.start_primary(store=url)
+    assert copy.has_info(stored_format=5)
+    check_contents(copy, read_contents(version))
+    if version not in {"format-4", "release-0.4.0"}:
+        path = write_shuffled_file(tmp_path / "input.jsonl", {b"new": {b"key": b"value"}})
+        for command in [
+            ["history", "--keep=1s"],
+            ["import", path],
+            ["restore", "--position=1"],
+            ["purge"],
+            ["upgrade"],
+        ]:
+            result = run_command(cluster, *command)
+            assert (result.returncode, "which this version only reads" in result.stderr) == (1, True), result.stderr
+    assert (cluster.store.list_objects("packs/"), cluster.store.get_object("root")) == (objects, root)
+
+
+def test_stored_database_is_raised_to_the_newest_format_and_takes_a_history_and_a_purge(cluster, version):
+    upload_fixture(cluster, version)
+    # The tools would connect to the addresses in these objects.
+    for key in cluster.store.list_objects("nodes") | cluster.store.list_objects("backup-nodes"):
+        cluster.store.delete_object(key)
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    run_successfully(cluster, "history", keep="1h")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "customers")
+    position = client.write("ROW.PUT", "customers", "key", MARKER)
+    primary.wait_for_checkpoint(position)
+    assert "from 4 to 5" in run_successfully(cluster, "upgrade")
+    client.write("TABLE.DROP", "customers")
+    assert MARKER.decode() in run_successfully(cluster, "export", prefix="customers", position=position)
+
+    assert MarkerSearch(MARKER).search_store(cluster.store)
+    run_successfully(cluster, "history", keep=0)
+    assert "the store no longer holds the purged rows" in run_successfully(cluster, "purge", forget="unrecorded")
+    assert not MarkerSearch(MARKER).search_store(cluster.store)
+    check_contents(cluster.start_follower(), read_contents(version))
+    verify_store(cluster)

@@ -1,16 +1,18 @@
-"""A cluster of the last release is upgraded node by node under load. A database of the first release still opens."""
+"""A cluster of the last release is upgraded node by node under load, and its stored format is raised."""
 
 import json
 import os
 import random
-import re
 from functools import partial
 
 import pytest
 
 from harness.client import LATEST, get_error_code
+from harness.ports import format_address
+from harness.releases import assert_stops_at_newer_format, restart_with_binary
 from harness.request_gate import start_request_gate
-from harness.scenario import Scenario
+from harness.router import start_router
+from harness.scenario import Scenario, call_until_answered
 from harness.store import format_store_url
 from harness.transfer import (
     generate_tables,
@@ -24,16 +26,7 @@ from harness.transfer import (
 from harness.waiting import wait_until
 from harness.workload import Workload
 
-# A running node meets either the root, or first a log segment, which has its own version.
-NEWER_FORMAT_MESSAGE = re.compile(r"(format version 5|'log/[\d/]+': format version [23]) needs a newer fstore")
 TABLES = generate_tables("t", [5000, 2], value_bytes=500)
-
-
-def restart_with_binary(node, binary, *new_arguments):
-    assert node.stop() == 0
-    node.arguments = [str(binary), *node.arguments[1:], *map(str, new_arguments)]
-    node.restart()
-    node.wait_until_serving()
 
 
 def verify_progress(scenario):
@@ -63,17 +56,12 @@ def get_stored_format(cluster):
 def assert_upgrade_is_refused(cluster, expected_text):
     result = run_command(cluster, "upgrade", timeout="2s")
     assert (result.returncode, expected_text in result.stderr) == (1, True), result.stderr
-    assert get_stored_format(cluster) == 1
-
-
-def assert_stops_at_newer_format(process):
-    assert process.wait_for_exit() == 1
-    assert NEWER_FORMAT_MESSAGE.search(process.read_log().splitlines()[-1])
+    assert get_stored_format(cluster) == 4
 
 
 @pytest.mark.released
-def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, compatible_binary):
-    cluster.binary = compatible_binary
+def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
+    cluster.binary = released_binary
     scenario = Scenario(cluster, is_long=False)
     workload_options = {"binary": binary, "value_format": "json"}
     for first in scenario.run_rounds(promotable_count=2, workload_options=workload_options):
@@ -81,7 +69,7 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, c
         cluster.binary = binary
         for node in [third, second]:
             cache_directory = cluster.directory / f"cache-{node.port}"
-            restart_with_binary(node, compatible_binary, "--cache-dir", cache_directory, "--disk-cache", "256MiB")
+            restart_with_binary(node, released_binary, "--cache-dir", cache_directory, "--disk-cache", "256MiB")
         wait_for_disk_hit(third)
 
         restart_with_binary(second, binary)
@@ -92,7 +80,7 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, c
         wait_for_disk_hit(third)
 
         # A node can go back, with the directory that the new version has used.
-        restart_with_binary(third, compatible_binary)
+        restart_with_binary(third, released_binary)
         wait_for_disk_hit(third)
         switch_primary(scenario, third)
         switch_primary(scenario, second)
@@ -100,16 +88,20 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, c
             restart_with_binary(node, binary)
         verify_progress(scenario)
         wait_for_disk_hit(third)
+        for cluster.binary in [released_binary, binary]:
+            run_successfully(cluster, "inspect", verify=True)
 
-    for cluster.binary in [binary, compatible_binary]:
-        run_successfully(cluster, "inspect", verify=True)
+        assert "from 4 to 5" in run_successfully(cluster, "upgrade")
+        verify_progress(scenario)
+        switch_primary(scenario, third)
+    run_successfully(cluster, "inspect", verify=True)
 
 
 @pytest.mark.released
-def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, compatible_binary):
+def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, released_binary):
     generator = random.Random(0)
     tables = {b"t%d" % table: {b"%d" % row: generator.randbytes(4096) for row in range(512)} for table in range(12)}
-    cluster.binary = compatible_binary
+    cluster.binary = released_binary
     primary = cluster.start_primary()
     for name, rows in tables.items():
         primary.wait_for_checkpoint(write_tables(primary.connect(), {name: rows}))
@@ -117,7 +109,7 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, compati
     members = [
         cluster.spawn_node("follower", cache_dir=cluster.directory / f"cache-{index}", **options) for index in range(4)
     ]
-    readers = [cluster.start_follower(memory_cache="2MiB") for cluster.binary in [compatible_binary, binary]]
+    readers = [cluster.start_follower(memory_cache="2MiB") for cluster.binary in [released_binary, binary]]
 
     def reads_without_store(node):
         with node.connect() as client:
@@ -138,9 +130,40 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, compati
 
 
 @pytest.mark.released
-def test_tools_work_with_nodes_of_the_other_version(cluster, binary, compatible_binary, tmp_path):
-    primary = cluster.start_primary(create_format=2)
-    for node_binary, cluster.binary in [(compatible_binary, binary), (binary, compatible_binary)]:
+def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(cluster, binary, released_binary):
+    cluster.start_store()
+    cluster.binary = released_binary
+    first, second = cluster.start_primary(), cluster.start_follower(promotable=True)
+    write_tables(first.connect(), TABLES)
+    routers = [start_router(cluster) for cluster.binary in [released_binary, binary]]
+    workload = Workload(cluster, cluster.nodes, is_long=False, routers=",".join(each.address for each in routers))
+
+    def verify_routers():
+        workload.wait_for_progress()
+        for router in routers:
+            position = call_until_answered(router, "ROW.DEL", "t1", "absent")
+            assert call_until_answered(router, "ROW.COUNT", "t1", "AFTER", position)[0] >= position
+
+    verify_routers()
+    restart_with_binary(second, binary)
+    verify_routers()
+    assert second.connect().call("PROMOTE") == "OK"
+    verify_routers()
+    restart_with_binary(first, binary)
+    verify_routers()
+    assert "from 4 to 5" in run_successfully(cluster, "upgrade")
+    for node in [second, first]:
+        assert node.connect().call("PROMOTE") == "OK"
+        verify_routers()
+    workload.finish()
+    assert TABLES.items() <= read_tables(cluster.start_follower().connect()).items()
+    run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.released
+def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_binary, tmp_path):
+    primary = cluster.start_primary(create_format=4)
+    for node_binary, cluster.binary in [(released_binary, binary), (binary, released_binary)]:
         restart_with_binary(primary, node_binary)
         run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", {b"t": {b"k": b"v"}}), replace=True)
         assert json.loads(run_successfully(cluster, "export"))["value"] == "v"
@@ -148,54 +171,18 @@ def test_tools_work_with_nodes_of_the_other_version(cluster, binary, compatible_
 
 
 @pytest.mark.released
-def test_database_of_the_first_release_opens_and_its_format_is_raised_under_load(cluster, binary, first_release_binary):
-    cluster.start_store()
-    cluster.binary = first_release_binary
-    primary = cluster.start_primary()
-    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
-    restart_with_binary(primary, binary)
-    cluster.binary = binary
-    follower = cluster.start_follower(memory_cache="1MiB")
-    workload = Workload(cluster, [primary, follower], is_long=False, value_format="json")
-    workload.wait_for_progress()
-    # The workload's rows compress, so this fails on a page that is written in format 2 too early.
-    primary.wait_for_checkpoint(primary.get_info()["applied_position"])
-    cluster.binary = first_release_binary
-    run_successfully(cluster, "inspect", verify=True)
-
-    cluster.binary = binary
-    assert "from 1 to 5" in run_successfully(cluster, "upgrade")
-    follower.wait_for_info(stored_format=5)
-    workload.wait_for_progress()
-    follower.wait_for_checkpoint(primary.get_info()["applied_position"])
-    workload.wait_for_progress()
-    workload.finish()
-    assert TABLES.items() <= read_tables(follower.connect()).items()
-    assert [follower.stop(), primary.stop()] == [0, 0]
-    run_successfully(cluster, "inspect", verify=True)
-
-    objects = cluster.store.list_objects("")
-    cluster.binary = first_release_binary
-    for command in ["primary", "follower"]:
-        assert_stops_at_newer_format(cluster.spawn_node(command))
-    for command in ["inspect", "status", "export"]:
-        result = run_command(cluster, command)
-        assert result.returncode != 0
-        assert NEWER_FORMAT_MESSAGE.search(result.stdout + result.stderr)
-    assert cluster.store.list_objects("") == objects
-
-
-@pytest.mark.released
 @pytest.mark.page_store
-def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
-    cluster, binary, first_release_binary, tmp_path
+def test_running_programs_of_the_last_release_stop_when_the_format_is_raised(
+    cluster, binary, released_binary, tmp_path
 ):
-    """The upgrade cannot see a follower that is paused, an importer or an exporter."""
-    primary = cluster.start_primary(create_format=1)
+    """The upgrade cannot see a paused follower whose address refuses connections, an importer or an exporter."""
+    primary = cluster.start_primary(create_format=4)
     client = primary.connect()
     write_tables(client, TABLES)
-    cluster.binary = first_release_binary
-    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    cluster.binary = released_binary
+    follower = cluster.start_follower(
+        promotable=True, failover_timeout="1h", advertise=format_address(cluster.reserve_ports())
+    )
     reader = follower.connect()
     reader.read("TABLE.LIST", *LATEST)
     os.mkfifo(tmp_path / "pipe")
@@ -217,7 +204,7 @@ def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
         primary.wait_for_checkpoint(client.write("ROW.PUT", "t1", "key0", "new value"))
         exported_text += pipe.read()
 
-    # The export has a checkpoint of format 1, and so is complete.
+    # The export has a checkpoint of format 4, and so is complete.
     assert exporter.wait_for_exit() == 0
     rows = [row for row in map(json.loads, exported_text.splitlines()) if "key" in row]
     assert {(row["table"].encode(), row["key"].encode(), row["value"].encode()) for row in rows} == {
@@ -235,14 +222,14 @@ def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
 
 
 def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
-    primary = cluster.start_primary(create_format=1)
-    assert primary.has_info(stored_format=1, newest_stored_format=5)
+    primary = cluster.start_primary(create_format=4)
+    assert primary.has_info(stored_format=4, newest_stored_format=5)
     primary.kill()
     assert_upgrade_is_refused(cluster, "only the primary knows the members")
     primary.restart()
     primary.wait_until_primary()
     term = primary.get_info()["term"]
-    assert "from 1 to 5" in run_successfully(cluster, "upgrade")
+    assert "from 4 to 5" in run_successfully(cluster, "upgrade")
     assert "already has stored format 5" in run_successfully(cluster, "upgrade")
     primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
     assert primary.has_info(stored_format=5, term=term)
@@ -251,7 +238,7 @@ def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
 
 @pytest.mark.page_store
 def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
-    cluster.start_primary(create_format=1)
+    cluster.start_primary(create_format=4)
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "root"})
     assert_upgrade_is_refused(cluster, "updating the root")
 
@@ -261,31 +248,9 @@ def test_new_database_has_the_newest_format(cluster):
     assert get_stored_format(cluster) == 5
 
 
-@pytest.mark.released
-def test_released_database_gets_a_history_once_no_released_node_runs(cluster, binary, released_binary):
-    cluster.start_store()
-    cluster.binary = released_binary
-    primary, follower = cluster.start_primary(), cluster.start_follower()
-    position = write_tables(primary.connect(), TABLES)
-    restart_with_binary(primary, binary)
-    primary.wait_for_info(connected_followers=1)
-    cluster.binary = binary
-    assert f"needs a newer fstore on {follower.address}" in run_command(cluster, "upgrade").stderr
-    assert follower.stop() == 0
-    primary.wait_for_info(connected_followers=0)
-    assert "from 2 to 5" in run_successfully(cluster, "upgrade")
-    follower.restart()
-    assert_stops_at_newer_format(follower)
-
-    run_successfully(cluster, "history", keep="1h")
-    primary.connect().write("TABLE.DROP", *TABLES)
-    run_successfully(cluster, "restore", position=position)
-    assert read_tables(primary.connect()) == TABLES
-
-
 @pytest.mark.page_store
 def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
-    cluster.start_primary(create_format=2)
+    cluster.start_primary(create_format=4)
     # After an inconclusive trial, the store check waits for the reply to each PUT. Its first round has 32.
     rule = {"methods": ["PUT"], "key_contains": "checkpoints/0000000000/"}
     cluster.page_store.set_faults(
@@ -297,46 +262,8 @@ def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
 
 
 @pytest.mark.released
-def test_format_of_the_third_release_is_raised_under_load(cluster, binary, third_release_binary):
-    cluster.start_store()
-    cluster.binary = third_release_binary
-    primary = cluster.start_primary(create_history="1h")
-    position = write_tables(primary.connect(), TABLES)
-    primary.wait_for_checkpoint(position)
-    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
-    for node in [follower, primary]:
-        restart_with_binary(node, binary)
-    cluster.binary = binary
-    assert primary.connect().call("PROMOTE") == "OK"
-    workload = Workload(cluster, [primary, follower], is_long=False, value_format="json")
-    workload.wait_for_progress()
-
-    assert "from 3 to 5" in run_successfully(cluster, "upgrade")
-    for node in [primary, follower]:
-        assert node.connect().call("PROMOTE") == "OK"
-        workload.wait_for_progress()
-        node.wait_for_checkpoint(node.get_info()["applied_position"])
-    workload.finish()
-    run_successfully(cluster, "restore", position=position, replace=True)
-    assert read_tables(cluster.start_follower().connect()) == TABLES
-    run_successfully(cluster, "inspect", verify=True)
-
-
-@pytest.mark.released
-def test_backup_of_the_third_release_is_updated_incrementally(cluster, binary, third_release_binary):
-    client = cluster.start_primary(create_format=3).connect()
-    write_tables(client, TABLES)
-    url = format_store_url(cluster.store_port) + "-backup"
-    cluster.binary = third_release_binary
-    run_successfully(cluster, "copy", to=url)
-    cluster.binary = binary
-    assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
-    assert read_tables(cluster.start_primary(store=url).connect()) == TABLES
-
-
-@pytest.mark.released
 def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, released_binary):
-    primary = cluster.start_primary(create_format=1)
+    primary = cluster.start_primary(create_format=4)
     cluster.binary = released_binary
     follower = cluster.start_follower()
     cluster.binary = binary
@@ -347,13 +274,14 @@ def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, releas
 
 
 @pytest.mark.released
-def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, binary, third_release_binary):
-    cluster.start_primary(create_format=1)
+def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, binary, released_binary):
+    cluster.start_primary(create_format=4)
     successor = cluster.start_follower(promotable=True)
-    cluster.binary = third_release_binary
+    cluster.binary = released_binary
     follower = cluster.start_follower()
     cluster.binary = binary
-    wait_until(lambda: follower.address.encode() in (cluster.store.find_object("nodes") or b""), "`nodes` lists it")
+    (key,) = wait_until(lambda: cluster.store.list_objects("nodes"), "the object `nodes` exists")
+    wait_until(lambda: follower.address.encode() in cluster.store.get_object(key), "`nodes` lists it")
     follower.pause()
     assert successor.connect().call("PROMOTE") == "OK"
     assert_upgrade_is_refused(cluster, f"cannot tell which fstore runs on {follower.address}")
@@ -364,15 +292,15 @@ def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, 
 
 @pytest.mark.page_store
 def test_upgrade_refuses_while_the_list_of_nodes_is_unreadable(cluster):
-    cluster.start_primary(create_format=1)
-    wait_until(lambda: "nodes" in cluster.store.list_objects("nodes"), "the object `nodes` exists")
+    cluster.start_primary(create_format=4)
+    wait_until(lambda: cluster.store.list_objects("nodes"), "the object `nodes` exists")
     cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": "/nodes"})
     assert_upgrade_is_refused(cluster, "cannot read the list of nodes")
 
 
 @pytest.mark.page_store
 def test_repeated_upgrade_succeeds_on_a_full_store(cluster):
-    cluster.start_primary(create_format=3)
+    cluster.start_primary(create_format=4)
     run_successfully(cluster, "upgrade")
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
     assert "already has stored format 5" in run_successfully(cluster, "upgrade")
@@ -380,7 +308,7 @@ def test_repeated_upgrade_succeeds_on_a_full_store(cluster):
 
 @pytest.mark.page_store
 def test_upgrade_survives_a_takeover(cluster):
-    cluster.start_primary(create_format=2)
+    cluster.start_primary(create_format=4)
     follower, gate = cluster.start_follower(promotable=True), start_request_gate(cluster)
     gate.hold_from("PUT", "/checkpoints/0000000000/")
     upgrade = start_command(cluster, "upgrade", store=format_store_url(gate.port), timeout="60s")

@@ -5,7 +5,6 @@
 namespace fstore::simulation {
 
 Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
-  format_ = root.stored_format;
   key_namespace_ = root.key_namespace;
   decompressed_pages_.clear();
   std::set<std::string> keys;
@@ -112,9 +111,6 @@ Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_
   const Result<StoredObject> pack = bucket_.get_object({key_namespace_.qualify_key(get_pack_key(reference.pack))});
   FSTORE_RETURN_IF_ERROR(pack);
   const std::string_view stored_bytes = std::string_view(*pack->body).substr(reference.offset, reference.length);
-  if (reference.is_compressed() && format_ == StoredFormat::k1) {
-    return make_error(ErrorCode::kCorrupt, "a page is compressed in stored format 1");
-  }
   const Result<std::string_view> bytes = open_page(stored_bytes, reference, decompressed_pages_.emplace_back());
   FSTORE_RETURN_IF_ERROR(bytes);
   pack_bytes[reference.pack] += reference.length;

@@ -43,7 +43,6 @@ class CheckpointAuditor {
   const MemoryBucket& bucket_;
   const DatabaseModel& model_;
   Catalog catalog_;
-  StoredFormat format_ = kNewestStoredFormat;
   KeyNamespace key_namespace_;
   std::deque<std::string> decompressed_pages_;
   std::map<TableId, TableTrace> traces_;  // Spare tracing a table that did not change.

@@ -11,8 +11,8 @@ uint64_t HistoryAuditor::find_window_start(const Root& root, uint64_t time_ms) c
       start_id = kept.checkpoint.id + (root.history_window_ms == 0 ? 1 : 0);
   }
   // The newest checkpoint starts the window even if no root has kept it.
-  if (root.stored_format >= StoredFormat::k4 && checkpoint_time_ms_ + root.history_window_ms <= time_ms &&
-      !root.history.checkpoints.empty() && start_id == root.history.checkpoints.back().checkpoint.id) {
+  if (checkpoint_time_ms_ + root.history_window_ms <= time_ms && !root.history.checkpoints.empty() &&
+      start_id == root.history.checkpoints.back().checkpoint.id) {
     return root.checkpoint.id;
   }
   return start_id;

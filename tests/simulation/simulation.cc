@@ -66,7 +66,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     checkpoint.layout.page_bytes = 800;
   }
 
-  options.node.new_database_format = random.draw_value({StoredFormat::k1, kNewestStoredFormat});
+  options.node.new_database_format = random.draw_value({kOldestWritableFormat, kNewestStoredFormat});
   options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
   options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
   if (has_history(options)) {

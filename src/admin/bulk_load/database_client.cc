@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/client/blocking_client.h"
+#include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -67,6 +68,7 @@ Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClien
     return make_error(ErrorCode::kNotFound, "{} holds no database; a primary creates one", options.store.url);
   }
   FSTORE_RETURN_IF_ERROR(root);
+  if (options.access == StoreAccess::kWrite) FSTORE_RETURN_IF_ERROR(check_format_is_writable(*root));
   database->database_id_ = root->database_id;
   database->stored_format_ = root->stored_format;
   return database;

@@ -113,7 +113,7 @@ Status remove_expired_history(DatabaseClient& database, Duration timeout) {
                         [&](const Root& root) {
                           const TimePoint observation_time =
                               root.ages == first_root->ages ? read_time : BootClock::now();
-                          return std::max(database.run_task(read_window_start(store, root, observation_time)),
+                          return std::max(database.run_task(compute_window_start(root, observation_time)),
                                           database.run_task(find_end_of_released_history(store, root)));
                         });
 }
@@ -266,7 +266,8 @@ void add_history_command(CLI::App& app, int& exit_code) {
   fstore history --store http://127.0.0.1:7400/fstore
   fstore history --store http://127.0.0.1:7400/fstore --prefix acme: --since 2026-03-01T14:00:00Z
   fstore history --store http://127.0.0.1:7400/fstore --keep 7d)");
-  command.callback([arguments, &command, &exit_code] {
+  command.callback([arguments, keep, &command, &exit_code] {
+    if (keep->empty()) arguments->connection.database.access = StoreAccess::kRead;
     exit_code = run_with_database(arguments->connection,
                                   [&](DatabaseClient& database) { return run_history(database, command, *arguments); });
   });

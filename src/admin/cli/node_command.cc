@@ -18,6 +18,7 @@
 #include "runtime/metrics/logging.h"
 #include "server/process/node_process.h"
 #include "storage/format/coding.h"
+#include "storage/metadata/format_upgrade.h"
 
 namespace fstore {
 namespace {
@@ -256,9 +257,10 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   } else {
     command
         .add_option("--create-format", arguments->options.node.new_database_format,
-                    "Stored format of the database, if this node creates it; fstore 0.1.0 reads only 1")
+                    "Stored format of the database, if this node creates it; fstore 0.4.0 needs 4")
         ->type_name("N")
-        ->check(CLI::Range(1, int{fmt::underlying(kNewestStoredFormat)}).description(""))
+        ->check(CLI::Range(int{fmt::underlying(kOldestWritableFormat)}, int{fmt::underlying(kNewestStoredFormat)})
+                    .description(""))
         ->default_str(fmt::format("{}", fmt::underlying(kNewestStoredFormat)));
     Duration& history_window = arguments->options.node.new_database_history_window = kDefaultHistoryWindow;
     add_history_window_option(command, "--create-history", history_window,

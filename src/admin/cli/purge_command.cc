@@ -35,6 +35,7 @@ std::string describe_invalid_address(const std::string& address) {
 }
 
 std::string describe_invalid_disk_name(const std::string& name) {
+  if (name == purge::kUnrecordedDisksName) return "";
   return std::regex_match(name, std::regex("[0-9a-f]{16}")) ? "" : describe_invalid_address(name);
 }
 
@@ -56,9 +57,15 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
     fmt::print("not erased: {} disk caches that have not connected to this primary; name their nodes with --node\n",
                summary.unknown_member_count);
   }
+  if (summary.may_have_unrecorded_disks) {
+    fmt::print(
+        "not erased: any disk cache that was removed or replaced under a version before 0.4.0, which did not record "
+        "them; delete such directories, and confirm it once with --caches-only --forget {}\n",
+        purge::kUnrecordedDisksName);
+  }
   if (summary.failed_nodes.empty() && summary.remaining_disk_addresses.empty() &&
       summary.remaining_disk_names.empty() && summary.unknown_member_count == 0)
-    return true;
+    return !summary.may_have_unrecorded_disks;
   fmt::print(
       "once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir, and name it with "
       "--forget\n");

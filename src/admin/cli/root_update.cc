@@ -5,6 +5,7 @@
 #include "admin/cli/units.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/store_checker.h"
 
@@ -16,7 +17,7 @@ Task<Status> ensure_root_is_current(ObjectStore& store, RootTracker& roots) {
   const Result<StoredRoot> stored = co_await roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
   FSTORE_CO_RETURN_IF_ERROR(co_await restore_outdated_root(store, roots, stored->root));
-  co_return Status();
+  co_return check_format_is_writable(*roots.get_newest_root());
 }
 
 // Returns a root that was stored after the backup of `root`.
@@ -47,9 +48,8 @@ Task<Status> update_and_back_up_root(ObjectStore& store, RootTracker& roots, Err
     FSTORE_CO_RETURN_IF_ERROR(status);
     FSTORE_CO_RETURN_IF_ERROR(co_await update(roots));
     const Root updated = *roots.get_newest_root();
-    // Formats 1 and 2 have no window. Until a copy or a duplicate has a primary, other programs replace its root.
-    if (updated.stored_format < StoredFormat::k3 || updated.primary_address.empty() ||
-        updated.is_duplicate_at(store.get_location())) {
+    // Until a copy or a duplicate has a primary, other programs replace its root.
+    if (updated.primary_address.empty() || updated.is_duplicate_at(store.get_location())) {
       co_return Status();
     }
     const Root root = co_await back_up_and_read_root(store, roots, errors, updated);

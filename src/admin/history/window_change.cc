@@ -15,9 +15,8 @@ Task<> free_space_for_window(ObjectStore& store, RootTracker& roots, ErrorReport
   return collect_garbage_when_store_is_full(store, roots, errors, {kRetention, window});
 }
 
-Task<uint64_t> read_window_start(ObjectStore& store, Root root, TimePoint observation_time) {
-  CheckpointAges ages(store, root, observation_time, CheckpointAges::StoreClock::kResponseTime);
-  if (root.history_window_ms > 0) co_await ages.wait_for_first_attempt();
+Task<uint64_t> compute_window_start(Root root, TimePoint observation_time) {
+  CheckpointAges ages(root.ages, observation_time);
   const uint64_t expired_id =
       ages.find_newest_checkpoint(root.history, std::chrono::milliseconds(root.history_window_ms));
   co_return HistoryPolicy(root.history_window_ms, get_wall_time_ms()).find_window_start(root.history, expired_id);

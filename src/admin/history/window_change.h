@@ -9,8 +9,8 @@ namespace fstore {
 Task<> free_space_for_window(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration window);
 
 // Returns the id of the oldest checkpoint that the window of `root` needs: see HistoryPolicy::find_window_start().
-// `root.ages` were stored by `observation_time`.
-Task<uint64_t> read_window_start(ObjectStore& store, Root root, TimePoint observation_time);
+// `root.ages` were stored by `observation_time`. It is a task because it reads the executor's clocks.
+Task<uint64_t> compute_window_start(Root root, TimePoint observation_time);
 
 // Removes the checkpoints before `checkpoint_id` from the stored history. A primary accepts no such change of its root,
 // so this also ends `term`, as the claim of a candidate does. Fails with kPreconditionFailed if a later term has begun.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cluster/membership/member_registry.h"
+#include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::purge {
@@ -15,8 +16,6 @@ namespace {
 constexpr Duration kNodeTimeout = 10s;
 // A node that has answered gets this long to restart, or to recover from an error.
 constexpr Duration kRecoveryTimeout = 30s;
-// Every primary that supports this stored format writes the object `nodes`.
-constexpr StoredFormat kFirstFormatWithStoredNodes = StoredFormat::k4;
 
 std::string encode_request(const PurgeRequest& request) {
   const std::vector<std::string> arguments = make_purge_command(request);
@@ -39,18 +38,17 @@ Result<bool> poll_erasure(client::BlockingClient& connection, uint64_t checkpoin
   return is_finished;
 }
 
-std::optional<uint64_t> parse_disk_id(const monitoring::NodeSample& node) {
+uint64_t parse_disk_id(const monitoring::NodeSample& node) {
   uint64_t id = 0;
-  if (!absl::SimpleHexAtoi(node.get_text("cache_disk_id").value_or(""), &id)) return std::nullopt;
-  return id;
+  return absl::SimpleHexAtoi(node.get_text("cache_disk_id").value_or(""), &id) ? id : 0;
 }
 
 // A node that has just started learns the id from the primary.
-std::optional<uint64_t> wait_for_disk_id(client::BlockingClient& connection, Duration poll_interval) {
+uint64_t wait_for_disk_id(client::BlockingClient& connection, Duration poll_interval) {
   for (const TimePoint deadline = BootClock::now() + kNodeTimeout;; std::this_thread::sleep_for(poll_interval)) {
     const monitoring::NodeSample node{connection.fetch_info()};
     if (!node.info || node.get_number("disk_cache_capacity_bytes") == 0) return 0;
-    if (const std::optional<uint64_t> id = parse_disk_id(node); id != 0 || BootClock::now() >= deadline) return id;
+    if (const uint64_t id = parse_disk_id(node); id != 0 || BootClock::now() >= deadline) return id;
   }
 }
 
@@ -68,16 +66,13 @@ Status NodePurger::find_nodes() {
   FSTORE_RETURN_IF_ERROR(send_to_primary({PurgeStep::kCatalog, 0}));
   const monitoring::ClusterSample sample = prober_.take_sample();
   FSTORE_RETURN_IF_ERROR(sample.root);
-  is_primary_recording_nodes_ = sample.root->stored_format >= kFirstFormatWithStoredNodes;
+  may_have_unrecorded_disks_ = may_have_unrecorded_disks(*sample.root);
   for (const auto& [address, node] : sample.nodes) {
     if (address == sample.root->primary_address && node.info && !node.get_number("term")) {
       return make_error(ErrorCode::kPermissionDenied, "finding the followers requires the right 'monitor'");
     }
-    // A primary of 0.3.0 neither reports this field nor stores the list.
-    if (address == sample.root->primary_address && parse_disk_id(node)) is_primary_recording_nodes_ = true;
     addresses_.insert(address);
   }
-  if (is_primary_recording_nodes_) requires_stored_nodes_ = true;
   const Result<StoredNodes> nodes = read_nodes();
   FSTORE_RETURN_IF_ERROR(nodes);
   for (const StoredNodes::Entry& node : nodes->entries) {
@@ -104,7 +99,7 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
   const Result<EtagsByKey> old_etags = read_hot_set_etags();
   FSTORE_RETURN_IF_ERROR(old_etags);
   spdlog::info("erasing the caches of {} nodes, once their snapshots have expired", addresses_.size());
-  std::map<std::string, std::future<Result<std::optional<uint64_t>>>> erasures;
+  std::map<std::string, std::future<Result<uint64_t>>> erasures;
   for (const std::string& address : addresses_) {
     erasures.emplace(address, std::async(std::launch::async, &NodePurger::erase_node, this, address, checkpoint_id));
   }
@@ -112,7 +107,7 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
   ErasedDisks erased_disks;
   std::map<std::string, bool> is_erased;  // By the key of the node's hot set.
   for (auto& [address, erasure] : erasures) {
-    const Result<std::optional<uint64_t>> disk_id = erasure.get();
+    const Result<uint64_t> disk_id = erasure.get();
     is_erased[get_hot_set_key(address)] = disk_id.has_value();
     if (disk_id) {
       summary.erased_nodes.push_back(address);
@@ -153,10 +148,9 @@ Result<StoredNodes> NodePurger::read_nodes() {
   return database_.retry_request([&]() -> Result<StoredNodes> {
     Result<StoredNodes> nodes = database_.run_task(read_stored_nodes(database_.get_store()));
     FSTORE_RETURN_IF_ERROR(nodes);
-    if (requires_stored_nodes_ && nodes->entries.empty())
+    if (nodes->entries.empty())
       return make_error(ErrorCode::kUnavailable, "object '{}' is missing, and the primary has not written it",
                         kNodesKey);
-    requires_stored_nodes_ = !nodes->entries.empty();
     return nodes;
   });
 }
@@ -168,20 +162,10 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
   FSTORE_RETURN_IF_ERROR(nodes);
   const auto is_erased = [&](const StoredNodes::Entry& node) {
     const auto erased = erased_disks.find(node.address);
-    if (erased == erased_disks.end()) return false;
-    if (erased->second) return erased->second == node.disk_id;
-    // A node of 0.3.0 does not report which of the disks of its address it uses.
-    return std::ranges::count_if(nodes->entries, [&](const StoredNodes::Entry& other) {
-             return other.address == node.address && other.disk_id != 0;
-           }) == 1;
+    return erased != erased_disks.end() && erased->second == node.disk_id;
   };
   std::set<uint64_t> erased_ids;
-  for (const auto& [address, id] : erased_disks) {
-    if (id) erased_ids.insert(*id);
-  }
-  for (const StoredNodes::Entry& node : nodes->entries) {
-    if (is_erased(node)) erased_ids.insert(node.disk_id);
-  }
+  for (const auto& [address, id] : erased_disks) erased_ids.insert(id);
   std::vector<StoredNodes::Entry> obsolete_nodes;  // Their disks have been forgotten, or erased at another address.
   std::vector<uint64_t> remaining_ids;
   for (const StoredNodes::Entry& node : nodes->entries) {
@@ -200,7 +184,13 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
     }
   }
   for (const std::string& address : forgotten_addresses) summary.failed_nodes.erase(address);
+  const bool has_unrecorded_disks =
+      may_have_unrecorded_disks_ && std::ranges::count(nodes->forgotten_disk_ids, StoredNodes::kUnrecordedDisksId) == 0;
+  const bool forgets_unrecorded_disks =
+      has_unrecorded_disks && forgotten_addresses.contains(std::string(kUnrecordedDisksName));
+  summary.may_have_unrecorded_disks = has_unrecorded_disks && !forgets_unrecorded_disks;
   const auto remove_nodes = [&](StoredNodes& stored) {
+    if (forgets_unrecorded_disks) stored.forgotten_disk_ids.push_back(StoredNodes::kUnrecordedDisksId);
     for (const StoredNodes::Entry& obsolete : obsolete_nodes) {
       const auto is_obsolete = [&](const StoredNodes::Entry& node) {
         return node.address == obsolete.address && node.disk_id == obsolete.disk_id;
@@ -209,42 +199,33 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
     }
   };
   ObjectStore& store = database_.get_store();
-  if (!obsolete_nodes.empty()) {
+  if (!obsolete_nodes.empty() || forgets_unrecorded_disks) {
     FSTORE_RETURN_IF_ERROR(
         database_.retry_request([&] { return database_.run_task(update_stored_nodes(store, remove_nodes)); }));
   }
-  const Result<size_t> unknown_count = count_unknown_members(*nodes, erased_disks, summary);
+  const Result<size_t> unknown_count = count_unknown_members(*nodes, erased_disks);
   FSTORE_RETURN_IF_ERROR(unknown_count);
   summary.unknown_member_count = *unknown_count;
   return remaining_ids;
 }
 
-Result<size_t> NodePurger::count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks,
-                                                 const CacheSummary& summary) {
+Result<size_t> NodePurger::count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks) {
   const Result<StoredMembers> members = database_.retry_request([&]() -> Result<StoredMembers> {
     Result<StoredMembers> stored =
         database_.run_task(read_object<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
-    if (!stored && is_primary_recording_nodes_ && nodes.includes_members) return StoredMembers();
+    if (!stored && !may_have_unrecorded_disks_ && nodes.includes_members) return StoredMembers();
     return stored;
   });
   if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt)) return 0;
   FSTORE_RETURN_IF_ERROR(members);
-  // Under a primary of 0.3.0, neither an erased node of that version nor a failed one has a known id.
-  const auto is_unlisted = [&](const auto& node) {
-    return std::ranges::count(nodes.entries, node.first, &StoredNodes::Entry::address) == 0;
-  };
-  const auto unidentified_count =
-      std::ranges::count_if(summary.failed_nodes, is_unlisted) +
-      std::ranges::count_if(erased_disks, [&](const auto& node) { return !node.second && is_unlisted(node); });
-  const auto unknown_count = std::ranges::count_if(members->entries, [&](const StoredMembers::Entry& member) {
+  return std::ranges::count_if(members->entries, [&](const StoredMembers::Entry& member) {
     return !nodes.has_member(member.id) && std::ranges::none_of(erased_disks, [&](const auto& node) {
-      return node.second && is_disk_of_member(*node.second, member.id);
+      return is_disk_of_member(node.second, member.id);
     });
   });
-  return std::max<ptrdiff_t>(unknown_count - unidentified_count, 0);
 }
 
-Result<std::optional<uint64_t>> NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {
+Result<uint64_t> NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {
   const TimePoint deadline = BootClock::now() + options_.timeout;
   for (std::optional<TimePoint> error_time;; std::this_thread::sleep_for(options_.poll_interval)) {
     Result<client::BlockingClient> connection =

@@ -12,13 +12,17 @@
 
 namespace fstore::purge {
 
+// The name by which an operator forgets the disks that versions before 0.4.0 did not record.
+inline constexpr std::string_view kUnrecordedDisksName = "unrecorded";
+
 struct CacheSummary {
   std::vector<std::string> erased_nodes;
   std::map<std::string, std::string> failed_nodes;  // The reason, by address.
   std::set<std::string> remaining_disk_addresses;   // Where the disks that are not erased were last seen.
   std::set<std::string> remaining_disk_names;       // The ids of those that have no address.
-  size_t unknown_member_count = 0;                  // Disks without an address, which only a primary of 0.3.0 has seen.
+  size_t unknown_member_count = 0;                  // Disks that the object `members` lists, and `nodes` does not.
   size_t unknown_hot_set_count = 0;                 // Deleted ones that belong to no known node.
+  bool may_have_unrecorded_disks = false;           // Until an operator forgets kUnrecordedDisksName.
 };
 
 // Its methods block.
@@ -36,19 +40,18 @@ class NodePurger {
   Result<CacheSummary> erase_caches(uint64_t checkpoint_id, const std::set<std::string>& forgotten_addresses);
 
  private:
-  // The id of each erased node's disk, by address. It is 0 without a disk, and absent if the node does not report it.
-  using ErasedDisks = std::map<std::string, std::optional<uint64_t>>;
+  // The id of each erased node's disk, by address. It is 0 without a disk.
+  using ErasedDisks = std::map<std::string, uint64_t>;
 
   PurgeReply send_to_primary(const PurgeRequest& request);
-  Result<std::optional<uint64_t>> erase_node(const std::string& address, uint64_t checkpoint_id);
+  Result<uint64_t> erase_node(const std::string& address, uint64_t checkpoint_id);
   Result<EtagsByKey> read_hot_set_etags();
   Result<StoredNodes> read_nodes();
   // Adds the disks that are not erased to `summary`, and returns their ids.
   Result<std::vector<uint64_t>> find_remaining_disks(const ErasedDisks& erased_disks,
                                                      const std::set<std::string>& forgotten_addresses,
                                                      CacheSummary& summary);
-  Result<size_t> count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks,
-                                       const CacheSummary& summary);
+  Result<size_t> count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks);
   Status store_pending_erasure(const PendingErasure& pending);
 
   DatabaseClient& database_;
@@ -56,8 +59,7 @@ class NodePurger {
   monitoring::ClusterProber prober_;
   NodeVerifier verifier_;
   std::set<std::string> addresses_;
-  bool is_primary_recording_nodes_ = false;
-  bool requires_stored_nodes_ = false;  // Whether read_nodes() has returned an entry.
+  bool may_have_unrecorded_disks_ = false;
 };
 
 }  // namespace fstore::purge

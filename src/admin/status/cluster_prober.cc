@@ -120,9 +120,6 @@ std::set<std::string> ClusterProber::list_stored_addresses(ClusterSample& sample
   const auto primary = sample.root ? sample.nodes.find(sample.root->primary_address) : sample.nodes.end();
   // Without a primary, nothing keeps the list current.
   if (primary == sample.nodes.end() || primary->second.get_text("role") != "primary") return {};
-  // Nor does a primary of these releases.
-  const std::optional<std::string> version = primary->second.get_text("fstore_version");
-  if (version == "0.1.0" || version == "0.2.0" || version == "0.3.0") return {};
   const Result<StoredNodes> stored = runner_.run_task(read_stored_nodes(store_));
   sample.node_list_status = stored.map([](const StoredNodes&) {});
   std::set<std::string> addresses;

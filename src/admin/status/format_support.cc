@@ -39,7 +39,6 @@ Status check_format_support(const ClusterSample& sample, StoredFormat format,
     if (follower.is_connected || may_be_running(address)) newest_formats[address] = follower.newest_stored_format;
   }
   for (const auto& [address, node] : sample.nodes) {
-    // Version 0.1.0 lacks the field.
     if (is_member(node)) newest_formats[address] = node.get_number("newest_stored_format").value_or(1);
   }
   std::vector<std::string> outdated_addresses;

@@ -5,7 +5,7 @@
 #include "admin/status/tenant_report.h"
 #include "runtime/metrics/duration_histogram.h"
 #include "runtime/metrics/logging.h"
-#include "runtime/metrics/thresholds.h"
+#include "storage/metadata/format_upgrade.h"
 
 namespace fstore::monitoring {
 namespace {
@@ -159,7 +159,7 @@ class StatusBuilder {
     for (const auto& [address, node] : sample_.nodes) {
       const Interval& interval = intervals_.at(address);
       nodes.insert(address == primary_address_ ? nodes.begin() : nodes.end(), describe_node(address, node, interval));
-      find_problems(address, node, interval);
+      find_problems(address, node);
       if (!is_foreign(node)) members.push_back(&node);
     }
     const char* health = problems_.empty() ? "healthy" : "degraded";
@@ -259,7 +259,7 @@ class StatusBuilder {
     return count ? std::optional(*count - 1) : std::nullopt;
   }
 
-  void find_problems(const std::string& address, const NodeSample& node, const Interval& interval) {
+  void find_problems(const std::string& address, const NodeSample& node) {
     if (!node.info) return add_problem("{}", node.info.error().message);
     if (is_access_denied(node)) return add_problem("{}: this user lacks the right 'monitor'", address);
     if (is_foreign(node)) return add_problem("{} serves another database", address);
@@ -275,31 +275,10 @@ class StatusBuilder {
         (follower == followers_.end() || !follower->second.is_connected)) {
       add_problem("{} does not receive the log from the primary", address);
     }
-    if (!node.get_number("problems")) return derive_problems(address, node, interval);
+    if (node.get_number("term") && node.get_number("newest_stored_format") < fmt::underlying(kOldestWritableFormat)) {
+      add_problem("{} runs a version of fstore before 0.4.0", address);
+    }
     for (const auto& [name, message] : list_problems(node)) add_problem("{}: {}", address, message);
-  }
-
-  // Version 0.2.0 does not check its own health.
-  void derive_problems(const std::string& address, const NodeSample& node, const Interval& interval) {
-    if (node.get_number("staleness_ms") > to_milliseconds(kMaxHealthyStaleness)) {
-      add_problem("{} was last proven current {} ms ago", address, *node.get_number("staleness_ms"));
-    }
-    if (node.get_number("adoption_backlog") > int64_t{kMaxHealthyAdoptionBacklog}) {
-      add_problem("{} is {} checkpoints behind", address, *node.get_number("adoption_backlog"));
-    }
-    if (node.get_number("checkpoints_behind") == 1) {
-      add_problem("the checkpoints of {} are {} ms behind its log", address,
-                  node.get_number("checkpoint_lag_ms").value_or(0));
-    }
-    if (interval.get_rate("writes_failed_unavailable_total") > 0 ||
-        interval.get_rate("writes_failed_indeterminate_total") > 0) {
-      add_problem("writes fail on {}", address);
-    }
-    if (interval.get_rate("reads_refused_unavailable_total") > 0)
-      add_problem("{} refuses reads as UNAVAILABLE", address);
-    if (const std::optional<std::string> error = node.get_text("last_store_error")) {
-      add_problem("{} had a store error in the last 30 s: {}", address, *error);
-    }
   }
 
   const ClusterSample& sample_;

@@ -137,7 +137,6 @@ DiskCacheStatistics DiskCache::get_statistics() const {
       .is_suspended = health_.is_suspended,
       .last_error = health_.get_last_error()};
   statistics.disk_nonce = file_.get_disk_nonce();
-  statistics.has_version_marker = file_.has_version_marker();
   source_.add_statistics(statistics);
   return statistics;
 }

@@ -39,7 +39,6 @@ struct DiskCacheStatistics {
   }
 
   std::optional<uint32_t> disk_nonce;  // Random, or 0 for the files of an earlier version.
-  bool has_version_marker = false;     // See PackFile::has_version_marker().
   uint64_t capacity_bytes = 0;  // 0 while the cache is unusable, and the file's size while the file system is full.
   uint64_t used_bytes = 0;
   uint64_t live_bytes = 0;     // Of the database.

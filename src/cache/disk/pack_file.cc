@@ -37,9 +37,6 @@ std::string encode_record(Record record) {
   return bytes;
 }
 
-// It is written with the disk's nonce. Versions up to 0.3.0 erase it, as a record of another database.
-std::string encode_version_marker(uint64_t database_id) { return encode_record({.database_id = ~database_id}); }
-
 boost::icl::discrete_interval<uint64_t> make_interval(uint64_t offset, uint64_t length) {
   return boost::icl::interval<uint64_t>::right_open(offset, offset + length);
 }
@@ -66,8 +63,8 @@ PackFile::PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uin
       health_(health),
       max_block_count_(static_cast<uint32_t>(
           std::min((capacity_bytes - sizeof(Record)) / (kDiskBlockBytes + sizeof(Record)), kMaxDiskBlockCount - 1))),
-      // One for each block, so that small packs can fill the file, and one each for the member id and the version
-      // marker. The capacity omits the marker, so that the files of 0.3.0 keep all their blocks.
+      // One for each block, so that small packs can fill the file, one for the member id, and one that
+      // only version 0.4.0 uses. The capacity omits that one.
       max_record_count_(max_block_count_ + 2) {
   FSTORE_CHECK(capacity_bytes > sizeof(Record));
 }
@@ -138,7 +135,6 @@ void PackFile::load_records(std::string_view bytes) {
     if (extents[index].get_end_block() > extents[farthest].get_end_block()) farthest = index;
   }
 
-  const std::string marker = encode_version_marker(database_id_);
   for (uint32_t index = record_count_; index-- > 0;) {
     const Record record = get_record(index);
     if (is_valid[index]) {
@@ -157,11 +153,6 @@ void PackFile::load_records(std::string_view bytes) {
       member_record_index_ = index;
       member_id_ = record.pack;
       disk_nonce_ = record.byte_count;
-      continue;
-    }
-    if (!marker_record_index_ && bytes.substr(index * sizeof(Record), sizeof(Record)) == marker) {
-      marker_record_index_ = index;
-      has_version_marker_ = true;
       continue;
     }
     record.checksum != 0 ? erase_record(index) : free_records_.push_back(index);
@@ -196,13 +187,10 @@ std::optional<uint32_t> PackFile::allocate_record() {
 void PackFile::set_member_id(uint64_t id) {
   if (member_id_.exchange(id) == id) return;
   if (!member_record_index_) member_record_index_ = allocate_record();
-  if (!marker_record_index_ && has_version_marker_) marker_record_index_ = allocate_record();
   write_member_record();
 }
 
 void PackFile::write_member_record() {
-  if (marker_record_index_)
-    device_.write_index(*marker_record_index_ * sizeof(Record), encode_version_marker(database_id_));
   if (member_record_index_)
     device_.write_index(*member_record_index_ * sizeof(Record),
                         encode_record({member_id_, database_id_, get_disk_nonce().value_or(0)}));

@@ -50,12 +50,7 @@ class PackFile {
     const uint64_t nonce = disk_nonce_;
     return nonce <= UINT32_MAX ? std::optional(static_cast<uint32_t>(nonce)) : std::nullopt;
   }
-  void set_disk_nonce(uint32_t nonce) {
-    has_version_marker_ = true;
-    disk_nonce_ = nonce;
-  }
-  // Thread-safe. False if a version that ignores the nonce has opened the files.
-  [[nodiscard]] bool has_version_marker() const { return has_version_marker_; }
+  void set_disk_nonce(uint32_t nonce) { disk_nonce_ = nonce; }
   [[nodiscard]] uint64_t get_data_capacity_bytes() const { return max_block_count_ * kDiskBlockBytes; }
   [[nodiscard]] bool is_file_system_full() const { return usable_block_count_ < max_block_count_; }
   // Less than the data capacity while the file system is full.
@@ -90,8 +85,6 @@ class PackFile {
   bool has_stale_padding_ = true;  // Earlier versions did not overwrite it.
   TimePoint next_growth_time_ = kDistantPast;
   std::optional<uint32_t> member_record_index_;
-  std::optional<uint32_t> marker_record_index_;
-  std::atomic<bool> has_version_marker_ = false;
   std::atomic<uint64_t> member_id_ = 0;
   std::atomic<uint64_t> disk_nonce_ = UINT64_MAX;  // Stored as the byte count of the member id's record.
   std::atomic<uint64_t> written_bytes_ = 0;

@@ -30,8 +30,8 @@ struct Member {
 
   bool operator==(const Member&) const = default;
   static void visit_fields(auto& self, auto& archive) {
-    bool is_new = false;  // Only version 0.2.0 uses it.
-    archive(self.id, self.address, self.zone, self.capacity_bytes, self.owns_all_packs, is_new, self.is_connected,
+    bool reserved = false;
+    archive(self.id, self.address, self.zone, self.capacity_bytes, self.owns_all_packs, reserved, self.is_connected,
             self.is_filled, self.is_filling, self.covered_bytes, self.fill_ppm);
   }
 };

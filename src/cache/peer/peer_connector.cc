@@ -31,7 +31,6 @@ Task<Result<std::unique_ptr<Channel>>> PeerConnector::open_channel() {
     co_return make_error(ErrorCode::kUnavailable, "this node has taken over the member's address");
   }
   if (reply->common_id != 0) {
-    peer_version_ = reply->version;
     first_attempt_time_ = kNoDeadline;
     co_return channel;
   }

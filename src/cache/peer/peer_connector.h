@@ -22,8 +22,6 @@ class PeerConnector {
 
   // Challenges the peer only once attempts have been failing for kChallengeDelay.
   Task<Result<std::unique_ptr<Channel>>> open_channel();
-  // PeerHelloReply::version of the last channel.
-  [[nodiscard]] uint32_t get_peer_version() const { return peer_version_; }
 
  private:
   Task<Result<PeerHelloReply>> exchange_hello(Channel& channel, bool requests_challenge);
@@ -34,7 +32,6 @@ class PeerConnector {
   // The last processes at `address_` that have passed and failed a challenge.
   NodeId verified_id_ = 0;
   NodeId foreign_id_ = 0;
-  uint32_t peer_version_ = 0;
   TimePoint first_attempt_time_ = kNoDeadline;  // Since the last success.
 };
 

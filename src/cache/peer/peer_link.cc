@@ -173,9 +173,7 @@ Task<> PeerLink::maintain_connection() {
       }
       continue;
     }
-    channel_ = std::make_shared<BatchingChannel>(std::move(*channel), connector_.get_peer_version() > 0
-                                                                          ? PeerMessageType::kRequests
-                                                                          : PeerMessageType::kShortRequests);
+    channel_ = std::make_shared<BatchingChannel>(std::move(*channel), PeerMessageType::kRequests);
     ++counters_.connection_count;
     latency_ = {};
     is_silent_ = false;

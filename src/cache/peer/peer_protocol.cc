@@ -10,26 +10,23 @@ static_assert(std::has_unique_object_representations_v<PeerRequest> &&
               std::has_unique_object_representations_v<PeerReplyHeader>);
 
 template <typename Record>
-Result<Record> take_record(std::string_view& records, size_t record_bytes = sizeof(Record)) {
-  if (records.size() < record_bytes) {
+Result<Record> take_record(std::string_view& records) {
+  if (records.size() < sizeof(Record)) {
     return make_error(ErrorCode::kCorrupt, "a batch ends with {} bytes of a record", records.size());
   }
   Record record;
-  records.copy(reinterpret_cast<char*>(&record), record_bytes);
+  records.copy(reinterpret_cast<char*>(&record), sizeof(Record));
   if (record.length > kMaxPeerRangeBytes) {
     return make_error(ErrorCode::kCorrupt, "a range of {} bytes exceeds the limit of {} bytes", record.length,
                       kMaxPeerRangeBytes);
   }
-  records.remove_prefix(record_bytes);
+  records.remove_prefix(sizeof(Record));
   return record;
 }
 
 }  // namespace
 
-Result<PeerRequest> take_peer_request(std::string_view& records, PeerMessageType type) {
-  return take_record<PeerRequest>(
-      records, type == PeerMessageType::kShortRequests ? kShortPeerRequestBytes : sizeof(PeerRequest));
-}
+Result<PeerRequest> take_peer_request(std::string_view& records) { return take_record<PeerRequest>(records); }
 
 Result<std::pair<PeerReplyHeader, std::string_view>> take_peer_reply(std::string_view& records) {
   const Result<PeerReplyHeader> header = take_record<PeerReplyHeader>(records);

@@ -19,7 +19,6 @@ namespace fstore {
 enum class PeerMessageType : uint8_t {
   kHello = 1,
   kHelloReply = 2,
-  kShortRequests = 3,  // Of protocol version 0: each record has the first kShortPeerRequestBytes of a PeerRequest.
   kReplies = 4,
   kDamageReport = 5,
   kRequests = 6,
@@ -44,14 +43,10 @@ struct PeerHelloReply {
   NodeId node_id = 0;
   NodeId common_id = 0;  // One of `verified_ids` that also uses the server's store. If 0, only a PeerHello may follow.
   ChallengeResponse challenge;
-  uint32_t version = 0;  // Absent in version 0.
+  uint32_t version = 0;  // kPeerProtocolVersion of the server.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.node_id, self.common_id, self.challenge);
-    if constexpr (requires { archive.is_at_end(); }) {
-      if (archive.is_at_end()) return;
-    }
-    archive(self.version);
+    archive(self.node_id, self.common_id, self.challenge, self.version);
   }
 };
 
@@ -75,14 +70,13 @@ struct PeerRequest {
   uint16_t weight_percent = 100;
   uint16_t is_sheddable = 0;
 };
-inline constexpr size_t kShortPeerRequestBytes = offsetof(PeerRequest, page_key);
 
 enum class PeerOutcome : uint32_t {  // NOLINT(performance-enum-size): a record has no padding.
   kData = 0,
   kAbsent = 1,
-  kUnavailable = 2,  // In version 0, also for overload.
-  kOverloaded = 3,   // Only for a sheddable request.
-  kPlainPage = 4,    // Only for a request with a page key.
+  kUnavailable = 2,
+  kOverloaded = 3,  // Only for a sheddable request.
+  kPlainPage = 4,   // Only for a request with a page key.
 };
 
 // `length` bytes follow.
@@ -113,7 +107,7 @@ Result<Message> decode_peer_message(std::string_view bytes) {
 }
 
 // Both consume the first record of `records`, which is a batch without its type.
-Result<PeerRequest> take_peer_request(std::string_view& records, PeerMessageType type = PeerMessageType::kRequests);
+Result<PeerRequest> take_peer_request(std::string_view& records);
 Result<std::pair<PeerReplyHeader, std::string_view>> take_peer_reply(std::string_view& records);
 
 // A channel that sends several records as one message.
@@ -124,8 +118,7 @@ class BatchingChannel : public std::enable_shared_from_this<BatchingChannel> {
 
   // The record is sent when its batch is full, or after schedule_batch().
   void add_record(const auto& record, std::string_view payload = {}) {
-    const size_t byte_count = batch_type_ == PeerMessageType::kShortRequests ? kShortPeerRequestBytes : sizeof record;
-    append_record({reinterpret_cast<const char*>(&record), byte_count}, payload);
+    append_record({reinterpret_cast<const char*>(&record), sizeof record}, payload);
   }
   // Sends the added records after at most `delay`. Zero means at the end of the executor's current turn.
   void schedule_batch(Duration delay);

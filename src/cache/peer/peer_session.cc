@@ -40,10 +40,9 @@ Task<Status> PeerSession::serve_message(std::string_view message) {
     if (!has_capacity() || page.saved_bytes > kMaxCompressedPageBytes) co_return Status();
     if (ServedRead* read = start_disk_read({0, page.pack, page.offset, page.length})) read->reported_page = page;
   }
-  for (const PeerMessageType type : {PeerMessageType::kRequests, PeerMessageType::kShortRequests}) {
-    if (!has_peer_message_type(message, type)) continue;
+  if (has_peer_message_type(message, PeerMessageType::kRequests)) {
     for (std::string_view records = message.substr(1); !records.empty();) {
-      const Result<PeerRequest> request = take_peer_request(records, type);
+      const Result<PeerRequest> request = take_peer_request(records);
       FSTORE_CO_RETURN_IF_ERROR(request);
       while (!has_capacity()) {
         channel_->schedule_batch(0s);

@@ -53,8 +53,7 @@ class Placement {
   // Pseudorandom. The higher it is, the earlier this node tends to rank.
   [[nodiscard]] uint64_t get_own_affinity(PackId pack) const;
 
-  // The readable peers that hold the pack. One that has not published its packs, as version 0.2.0 does not, is assumed
-  // to hold those that it owns.
+  // The readable peers that hold the pack. One whose holdings are unknown is assumed to hold those that it owns.
   [[nodiscard]] Members list_holders(PackId pack) const { return select_holders(pack, true, SIZE_MAX); }
   [[nodiscard]] bool has_filled_source(PackId pack) const { return !select_holders(pack, true, 1).empty(); }
   // The peers that a read may ask: at most kMaxSourceCount of those or, if there is none, of the other holders.

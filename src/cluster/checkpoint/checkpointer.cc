@@ -295,7 +295,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     full_catalog_.reset();
     root.catalog_checkpoint_id = full_catalog.checkpoint_id;
     root.catalog_shard_count = full_catalog.shard_count;
-    if (options_.layout.format >= StoredFormat::k4) output.manifest.completed_catalog = full_catalog;
+    output.manifest.completed_catalog = full_catalog;
   }
   TaskGroup uploads;
   start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);

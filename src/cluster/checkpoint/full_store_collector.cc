@@ -33,7 +33,7 @@ class FullStoreCollector {
         options_(options),
         root_(root),
         log_end_(root.checkpoint.point),
-        ages_(store, root, roots.get_observation_time(root.ages), CheckpointAges::StoreClock::kResponseTime),
+        ages_(root.ages, roots.get_observation_time(root.ages)),
         collector_(store, roots, errors, options.retention, root, catalog, std::move(held_packs)) {
     collector_.keep_store_check_objects();
     collector_.note_published_packs(next_pack);

@@ -194,8 +194,7 @@ Task<> GarbageCollector::find_garbage() {
     if (const Status status = co_await sweep_log(); !status) errors_.report_error("listing garbage", status.error());
     Status status = co_await sweep_prefix("checkpoints/");
     if (status) status = co_await sweep_prefix(std::string(kChallengeKeyPrefix));
-    if (status && root_.stored_format >= StoredFormat::k3)
-      status = co_await sweep_prefix(std::string(kHistoryKeyPrefix));
+    if (status) status = co_await sweep_prefix(std::string(kHistoryKeyPrefix));
     for (const std::string& prefix : std::exchange(closed_import_prefixes_, {})) {
       if (status) status = co_await sweep_prefix(prefix);
       if (!status) closed_import_prefixes_.push_back(prefix);
@@ -280,7 +279,7 @@ Task<Status> GarbageCollector::confirm_root() {
 }
 
 bool GarbageCollector::is_root_backup_due() const {
-  if (keeps_store_check_objects_ || root_.stored_format < StoredFormat::k4 || errors_.is_store_full()) return false;
+  if (keeps_store_check_objects_ || errors_.is_store_full()) return false;
   if (!backed_up_root_) return true;
   // What later checkpoints release stays for the retention time. What the history releases does not.
   return backed_up_root_->history != root_.history ||

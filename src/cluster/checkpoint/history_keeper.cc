@@ -15,8 +15,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       options_(options),
       root_(root),
       collector_(collector),
-      ages_(context.store, root.root, context.roots.get_observation_time(root.root.ages),
-            CheckpointAges::StoreClock::kRootModificationTime),
+      ages_(root.root.ages, context.roots.get_observation_time(root.root.ages)),
       purge_deadlines_(context.store, root.root),
       verifier_(context.store, root.root, collector, options.kept_checkpoint_interval),
       next_pack_(make_pack_id(root.root.term, 0)) {

@@ -14,13 +14,13 @@ constexpr Duration kSaveInterval = 1s;
 
 }  // namespace
 
-CacheCoordinator::CacheCoordinator(const MembershipOptions& options, ObjectStore& store, StoredFormat stored_format)
+CacheCoordinator::CacheCoordinator(const MembershipOptions& options, ObjectStore& store, bool may_have_unrecorded_disks)
     : store_(store),
       scheduler_([this](MemberId member, const DownloadReply& reply) {
         const auto session = sessions_.find(member);
         if (session != sessions_.end()) session->second->send_message_(encode_message(reply));
       }),
-      node_recorder_(store, stored_format < StoredFormat::k4) {
+      node_recorder_(store, may_have_unrecorded_disks) {
   tasks_.spawn(run(options));
 }
 
@@ -77,9 +77,7 @@ void CacheCoordinator::Session::handle_message(const Announcement& announcement)
   if (member.id != 0 && registry.record_announcement(announcement, get_current_time())) set_member(member.id);
   zone_ = member.zone;
   if (registry.is_settled(get_current_time()) && announcement.list_version != registry.get_version()) {
-    MemberList list = registry.make_list(zone_);
-    list.records_disk_ids = true;
-    send_message_(encode_message(list));
+    send_message_(encode_message(registry.make_list(zone_)));
   }
 }
 

@@ -38,7 +38,7 @@ class CacheCoordinator {
   };
 
   // Starts at once.
-  CacheCoordinator(const MembershipOptions& options, ObjectStore& store, StoredFormat stored_format);
+  CacheCoordinator(const MembershipOptions& options, ObjectStore& store, bool may_have_unrecorded_disks);
 
   void record_log_write(Duration duration) { scheduler_.get_budget().record_log_write(duration); }
 

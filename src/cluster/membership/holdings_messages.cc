@@ -5,7 +5,7 @@
 namespace fstore {
 namespace {
 
-// A subscriber of any version since 0.3.0 accepts a message of this size.
+// A subscriber accepts a message of this size.
 constexpr size_t kMaxPartBytes = kMiB;
 
 PackIdList take_upper_half(PackIdList& list) {

@@ -51,7 +51,7 @@ struct HoldingsUpdate : MemberProgress {
   static constexpr MessageType kType = MessageType::kHoldingsUpdate;
   PackIdList added;
   PackIdList removed;
-  bool is_continued = false;  // The next message has more of this update. Version 0.3.0 applies each part by itself.
+  bool is_continued = false;  // The next message has more of this update.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.member_id, self.state, self.is_filling, self.added, self.removed, self.finished_pack,

@@ -67,7 +67,6 @@ void Membership::send_announcement(DiskCache* disk) {
     member.is_filled = member.fill_ppm >= kMinFilledPpm;
     member.is_filling = !disk->is_filled();
     announcement.disk_id = statistics.get_disk_id(member_id_);
-    announcement.was_disk_seen_by_earlier_version = !statistics.has_version_marker || was_listed_by_earlier_version_;
     announcement.database_bytes = statistics.database_bytes;
   }
   send_message_(encode_message(announcement));
@@ -121,7 +120,6 @@ void Membership::handle_message(const MemberList& list) {
     if (member.is_connected) list_version_ = 0;  // The timeout does not change the coordinator's version.
   }
   conflict_time_ = has_conflict ? std::min(conflict_time_, now) : kNoDeadline;
-  if (is_listed_ && !list.records_disk_ids) was_listed_by_earlier_version_ = true;
   if (is_listed_ && !was_listed) {
     for (auto& [pack, pending] : requests_) pending.send_time = kDistantPast;
   }

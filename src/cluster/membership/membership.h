@@ -64,7 +64,6 @@ class Membership final : public CoordinatorClient {
   std::mt19937_64 random_;
   MessageSender send_message_;  // Null while detached.
   std::atomic<MemberId> member_id_ = 0;
-  bool was_listed_by_earlier_version_ = false;
   uint64_t list_version_ = 0;
   bool has_disk_ = false;
   bool is_listed_ = false;  // As connected, by the attached coordinator.

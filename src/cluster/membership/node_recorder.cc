@@ -14,23 +14,20 @@ constexpr size_t kMaxRecentNodeCount = 4096;
 
 }  // namespace
 
-NodeRecorder::NodeRecorder(ObjectStore& store, bool may_follow_earlier_version)
-    : store_(store), may_follow_earlier_version_(may_follow_earlier_version) {
+NodeRecorder::NodeRecorder(ObjectStore& store, bool may_have_unrecorded_disks)
+    : store_(store), may_have_unrecorded_disks_(may_have_unrecorded_disks) {
   tasks_.spawn(save_changes());
 }
 
 void NodeRecorder::record_node(const Announcement& announcement) {
   const Member& member = announcement.member;
-  const uint64_t disk_id = announcement.disk_id != Announcement::kOmittedDiskId ? announcement.disk_id : member.id;
+  const uint64_t disk_id = announcement.disk_id;
   if (member.address.empty() || member.address.size() > kMaxAddressBytes) return;
   if (recent_nodes_.size() >= kMaxRecentNodeCount && !recent_nodes_.contains({member.address, disk_id})) return;
-  const bool replaces_member_id = announcement.was_disk_seen_by_earlier_version && disk_id != 0 && disk_id != member.id;
-  const bool is_replacement = replaces_member_id && recent_nodes_.erase({member.address, member.id}) > 0;
   const RecentNode new_node{.member_id = disk_id != 0 ? member.id : 0};
   RecentNode& node = recent_nodes_.try_emplace({member.address, disk_id}, new_node).first->second;
-  node.replaces_member_id = replaces_member_id;
   const TimePoint now = get_current_time();
-  if (std::exchange(node.announcement_time, now) > now - kReturnDelay && !is_replacement) return;
+  if (std::exchange(node.announcement_time, now) > now - kReturnDelay) return;
   node.arrival_number = change_count_ + 1;
   note_change();
 }
@@ -78,13 +75,14 @@ Task<> NodeRecorder::save_changes() {
 }
 
 void NodeRecorder::add_stored_members(StoredNodes& nodes) const {
-  nodes.includes_members = stored_member_ids_ || (nodes.includes_members && !may_follow_earlier_version_);
+  nodes.includes_members = stored_member_ids_ || (nodes.includes_members && !may_have_unrecorded_disks_);
   if (!stored_member_ids_) return;
   for (const MemberId id : *stored_member_ids_) {
     if (!nodes.has_member(id)) nodes.entries.push_back({"", id, true});
   }
   std::erase_if(nodes.forgotten_disk_ids, [&](uint64_t disk_id) {
-    return std::ranges::none_of(*stored_member_ids_, [&](MemberId id) { return is_disk_of_member(disk_id, id); });
+    return disk_id != StoredNodes::kUnrecordedDisksId &&
+           std::ranges::none_of(*stored_member_ids_, [&](MemberId id) { return is_disk_of_member(disk_id, id); });
   });
 }
 
@@ -95,28 +93,15 @@ void NodeRecorder::merge_into(StoredNodes& nodes) const {
     entry.is_absent = entry.is_absent || now - start_time_ > kAbsenceTimeout;
     entries[{entry.address, entry.disk_id}] = entry;
   }
-  const auto listed_entries = entries;
   for (const auto& [key, node] : recent_nodes_) {
     const auto& [address, disk_id] = key;
     const bool is_silent = node.announcement_time <= now - kReturnDelay;
     if (is_silent && node.arrival_number <= saved_change_count_ && !entries.contains(key)) continue;  // Forgotten.
-    const auto is_same_member = [&](const auto& other) {
-      return other.second.address == address && is_disk_of_member(other.second.disk_id, disk_id);
-    };
-    const auto [entry, is_new] = entries.try_emplace(key, StoredNodes::Entry{address, disk_id});
-    entry->second.is_absent = false;
-    if (is_new && disk_id != 0 && disk_id == node.member_id) {
-      entry->second.may_be_alias = std::ranges::any_of(listed_entries, is_same_member);
-    }
+    entries.try_emplace(key, StoredNodes::Entry{address, disk_id}).first->second.is_absent = false;
     const std::pair member_key(address, node.member_id);
     // An empty disk derives its member id from the address, like the one that it replaces.
-    if (entries.erase({"", node.member_id}) > 0 && !node.replaces_member_id) {
+    if (entries.erase({"", node.member_id}) > 0) {
       entries.try_emplace(member_key, StoredNodes::Entry{address, node.member_id, true});
-    }
-    const auto alias = entries.find(member_key);
-    if (node.replaces_member_id && !recent_nodes_.contains(member_key) && alias != entries.end() &&
-        alias->second.may_be_alias) {
-      entries.erase(alias);
     }
   }
   for (const auto& [key, entry] : entries) {

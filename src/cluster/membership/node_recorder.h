@@ -14,8 +14,8 @@ class NodeRecorder {
   // It counts from the start of the term for a node that has not announced itself since.
   static constexpr Duration kAbsenceTimeout = 5min;
 
-  // Starts at once. `may_follow_earlier_version` is false if the stored format excludes a primary of 0.3.0.
-  NodeRecorder(ObjectStore& store, bool may_follow_earlier_version);
+  // Starts at once. With `may_have_unrecorded_disks`, the previous primary may have listed disks only in `members`.
+  NodeRecorder(ObjectStore& store, bool may_have_unrecorded_disks);
 
   void record_node(const Announcement& announcement);
   // `member_ids` are those in the object `members` at the start of the term.
@@ -26,8 +26,6 @@ class NodeRecorder {
  private:
   struct RecentNode {
     MemberId member_id = 0;
-    // Version 0.3.0 has known its disk under `member_id`.
-    bool replaces_member_id = false;
     uint64_t arrival_number = 0;  // The value of `change_count_` after it last arrived.
     TimePoint announcement_time = kDistantPast;
   };
@@ -39,7 +37,7 @@ class NodeRecorder {
 
   ObjectStore& store_;
   const TimePoint start_time_ = get_current_time();
-  const bool may_follow_earlier_version_;
+  const bool may_have_unrecorded_disks_;
   std::map<std::pair<std::string, uint64_t>, RecentNode> recent_nodes_;  // By address and disk id.
   std::optional<std::vector<MemberId>> stored_member_ids_;
   bool are_members_saved_ = false;  // Whether `saved_` includes `stored_member_ids_`.

@@ -69,8 +69,8 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
   Result<std::unique_ptr<Channel>> channel = co_await connector.open_channel();
   FSTORE_CO_RETURN_IF_ERROR(channel);
   const auto lacks_holder_slot = [&] { return peer.holder_slot == 0 && used_slots_.all(); };
-  if (connector.get_peer_version() == 0 || lacks_holder_slot()) {
-    co_return make_error(ErrorCode::kUnsupported, "it is of version 0.2.0, or the zone has too many members");
+  if (lacks_holder_slot()) {
+    co_return make_error(ErrorCode::kUnsupported, "the zone has too many members");
   }
   peer.channel = std::move(*channel);
   peer.channel->send_message(share_bytes(std::string{static_cast<char>(PeerMessageType::kHoldingsSubscription)}));

@@ -178,12 +178,11 @@ Task<> Node::reclaim_memory() {
 Task<> Node::run_roles() {
   const bool starts_as_primary = options_.role == StartupRole::kPrimary;
   std::optional<Root> new_root;
-  if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
-  if (new_root && new_root->stored_format >= StoredFormat::k3) {
-    new_root->history_window_ms = to_milliseconds(options_.new_database_history_window);
-  }
-  if (new_root && new_root->stored_format >= StoredFormat::k4) {
-    new_root->key_namespace = options_.new_database_key_namespace;
+  if (starts_as_primary) {
+    new_root = {.database_id = random_(),
+                .stored_format = options_.new_database_format,
+                .history_window_ms = static_cast<uint64_t>(to_milliseconds(options_.new_database_history_window)),
+                .key_namespace = options_.new_database_key_namespace};
   }
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   initial_term_ = roots_.get_newest_root()->term;

@@ -43,9 +43,9 @@ struct NodeOptions {
   Duration min_retention = 30s;
   SliceOptions slices;
   StoredFormat new_database_format = kNewestStoredFormat;
-  KeyNamespace new_database_key_namespace;  // Unused below stored format 4.
-  Duration new_database_history_window{};   // Unused below stored format 3.
-  DiskCacheOptions disk_cache;              // Unused without NodeEnvironment::disk.
+  KeyNamespace new_database_key_namespace;
+  Duration new_database_history_window{};
+  DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
   bool is_peer_hedging_enabled = true;
   MembershipOptions membership;
   PrimaryOptions primary;

@@ -38,13 +38,11 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   // Missing heartbeats prove nothing about a period in which this process was not running.
   const bool was_paused = now - std::exchange(check_time_, now) > kCheckInterval + timeout_ / 2;
   const uint64_t sequence = snapshot->point.next_slot.sequence;
-  const bool is_primary_busy = now - contact.heartbeat_time < std::chrono::milliseconds(contact.heartbeat.busy_ms);
-  if (was_paused || is_primary_busy || root->version != root_version_ || sequence != log_sequence_)
-    progress_time_ = now;
+  if (was_paused || root->version != root_version_ || sequence != log_sequence_) progress_time_ = now;
   root_version_ = root->version;
   log_sequence_ = sequence;
   const TimePoint proof_time = std::max(snapshot->freshness.servable.time, replica_.freshness.get_poll_time());
-  if (was_paused || is_primary_busy || now - proof_time > timeout_) store_failure_time_ = now;
+  if (was_paused || now - proof_time > timeout_) store_failure_time_ = now;
 
   // A restarted primary sends heartbeats for the next term even while it cannot claim that term.
   const bool has_received_heartbeat =

@@ -57,8 +57,7 @@ Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& 
                                            TimePoint deadline, TaskGroup& tasks) {
   if (transaction.size() != 1 || transaction.front().type != Mutation::Type::kChangeLease) return reply;
   auto request = decode_valid_value<LeaseRequest>(transaction.front().value);
-  if (request.action != LeaseRequest::Action::kBegin || request.lease.state != Lease::State::kImporting ||
-      replica.roots.get_newest_root()->stored_format < StoredFormat::k4) {
+  if (request.action != LeaseRequest::Action::kBegin || request.lease.state != Lease::State::kImporting) {
     return reply;
   }
   request.lease.max_held_pack = kRevocableImport;

@@ -1,6 +1,7 @@
 #include "cluster/primary/log_publisher.h"
 
 #include <algorithm>
+#include "storage/metadata/format_upgrade.h"
 
 namespace fstore {
 namespace {
@@ -25,7 +26,7 @@ LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder
     : replica_(replica),
       responder_(responder),
       term_(term),
-      coordinator_(membership, replica.store, replica.roots.get_newest_root()->stored_format) {
+      coordinator_(membership, replica.store, may_have_unrecorded_disks(*replica.roots.get_newest_root())) {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(send_roots());
 }

@@ -86,9 +86,7 @@ Task<> LogWriter::send_segments() {
       next_send_time = get_current_time() + kSegmentSpacing;
       SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false),
                            callbacks_.get_time_ms()};
-      if (callbacks_.get_stored_format() >= StoredFormat::k4) {
-        header.in_flight_count = in_flight_.end() - std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
-      }
+      header.in_flight_count = in_flight_.end() - std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
       SegmentBuilder builder = take_next_builder();
       sent_position_ += builder.get_record_count();
       ++next_slot_.sequence;

@@ -5,7 +5,6 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
-#include "storage/format/stored_format.h"
 #include "storage/metadata/error_reporter.h"
 #include "storage/object_store/object_store.h"
 
@@ -31,7 +30,6 @@ class LogWriter {
     absl::AnyInvocable<Task<>(std::shared_ptr<const Segment>)> prepare_commit;
     // For the header of a segment.
     absl::AnyInvocable<uint64_t()> get_time_ms = [] { return 0; };
-    absl::AnyInvocable<StoredFormat()> get_stored_format = [] { return StoredFormat::k1; };
     // Returns whether the term was current at some time after the call, or ended after `sequence`.
     // A successor reads the log after it has claimed its term, and so finds every segment that was durable before such
     // a call.

@@ -16,10 +16,6 @@ constexpr uint64_t kMaxTailSegmentCount = 40'000;
 constexpr size_t kEarlyCutDivisor = 4;
 // The same for the estimate that the shares of the overlay count, which can be far higher.
 constexpr size_t kEstimatedEarlyCutDivisor = 2;
-
-uint64_t get_segment_time_ms(const Root& root) {
-  return root.stored_format >= StoredFormat::k3 ? get_wall_time_ms() : 0;
-}
 }  // namespace
 
 Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
@@ -36,9 +32,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
                [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
-               [this] { return get_segment_time_ms(*replica_.roots.get_newest_root()); },
-               [this] { return replica_.roots.get_newest_root()->stored_format; },
-               [this](uint64_t sequence) { return confirm_term(sequence); }}),
+               [] { return get_wall_time_ms(); }, [this](uint64_t sequence) { return confirm_term(sequence); }}),
       verifier_(replica, term_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,

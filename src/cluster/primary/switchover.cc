@@ -94,8 +94,7 @@ Task<std::optional<ReportedLogEnd>> suspend_primary_writes(LogSubscriber& subscr
   const TimePoint start_time = get_current_time();
   const auto can_primary_answer = [&] {
     const TimePoint now = get_current_time();
-    return (!contact.is_connected || contact.supports_switchover) && now - start_time < kStoreStepTimeout &&
-           now - kReplyTimeout < std::max(start_time, contact.wait_start_time);
+    return now - start_time < kStoreStepTimeout && now - kReplyTimeout < std::max(start_time, contact.wait_start_time);
   };
   for (; contact.suspension_time <= start_time && can_primary_answer(); co_await sleep_for(kPollInterval)) {
     if (subscriber.get_term() != term) co_return std::nullopt;

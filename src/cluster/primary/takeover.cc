@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/root_backup.h"
 
 namespace fstore {
@@ -90,11 +91,11 @@ Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport,
                                    std::string address, uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
                                    std::optional<ReportedLogEnd> reported_end,
                                    std::function<bool()> should_abandon_claim) {
-  Root claim = current.root;
+  const std::string location = replica.store.get_location();
+  Root claim = migrate_root(current.root, location);
   const Term term = ++claim.term;
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
   claim.primary_nonce = nonce;
-  const std::string location = replica.store.get_location();
   const bool is_duplicate = claim.is_duplicate_at(location);
   if (is_duplicate) {
     const LogEnd end = co_await tailer.catch_up();

@@ -18,17 +18,15 @@ inline constexpr Duration kAnnouncementInterval = 250ms;
 // Every node sends it at kAnnouncementInterval. The reply is a MemberList, unless the node has the current one.
 struct Announcement {
   static constexpr MessageType kType = MessageType::kAnnouncement;
-  static constexpr uint64_t kOmittedDiskId = UINT64_MAX;  // By version 0.3.0, whose disk id is its member id.
-  Member member;                                          // Its id is 0 if the node has no usable disk.
-  uint64_t requested_copy_count = 0;                      // 0 means as many as fit.
-  uint64_t database_bytes = 0;                            // Of all live packs.
-  uint64_t list_version = 0;                              // The last one received on this stream.
-  uint64_t disk_id = kOmittedDiskId;                      // See DiskCacheStatistics::get_disk_id().
-  bool was_disk_seen_by_earlier_version = false;          // As its node or its primary, which knew only its member id.
+  Member member;                      // Its id is 0 if the node has no usable disk.
+  uint64_t requested_copy_count = 0;  // 0 means as many as fit.
+  uint64_t database_bytes = 0;        // Of all live packs.
+  uint64_t list_version = 0;          // The last one received on this stream.
+  uint64_t disk_id = 0;               // See DiskCacheStatistics::get_disk_id().
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id,
-            self.was_disk_seen_by_earlier_version);
+    bool reserved = false;
+    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id, reserved);
   }
 };
 
@@ -41,11 +39,11 @@ struct MemberList {
   // In all zones together, at least two members and most of the connected ones are filling and not filled yet.
   bool is_fleet_cold = false;
   uint64_t requested_copy_count = 0;  // `copy_count` is lower if the disks are too small or too few.
-  bool records_disk_ids = false;      // Omitted by version 0.3.0.
 
   static void visit_fields(auto& self, auto& archive) {
+    bool records_disk_ids = true;  // Version 0.4.0 reads it.
     archive(self.version, self.members, self.copy_count, self.is_fleet_cold, self.requested_copy_count,
-            self.records_disk_ids);
+            records_disk_ids);
   }
 };
 
@@ -53,10 +51,10 @@ struct MemberList {
 struct DownloadRequest {
   static constexpr MessageType kType = MessageType::kDownloadRequest;
   PackId pack = 0;
-  bool is_urgent = false;               // An adoption waits for it.
-  bool needs_store = false;             // No peer's copy will do.
-  MemberId failed_source = 0;           // It was named in an earlier reply, and did not deliver.
-  uint32_t byte_count = kMaxPackBytes;  // Version 0.2.0 omits it.
+  bool is_urgent = false;      // An adoption waits for it.
+  bool needs_store = false;    // No peer's copy will do.
+  MemberId failed_source = 0;  // It was named in an earlier reply, and did not deliver.
+  uint32_t byte_count = kMaxPackBytes;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.pack, self.is_urgent, self.needs_store, self.failed_source, self.byte_count);
@@ -73,7 +71,6 @@ struct DownloadReply {
 
 struct DownloadReport {
   static constexpr MessageType kType = MessageType::kDownloadReport;
-  // Only version 0.2.0 writes its disk between the last two.
   enum class Progress : uint8_t { kFailed, kDownloaded, kReadable };
   PackId pack = 0;
   Progress progress = Progress::kFailed;

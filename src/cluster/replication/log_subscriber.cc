@@ -6,6 +6,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/format_upgrade.h"
 
 namespace fstore {
 namespace {
@@ -65,15 +66,15 @@ Task<> LogSubscriber::follow_primary(std::string address) {
 }
 
 Task<Status> LogSubscriber::receive_stream(Channel& channel) {
-  channel.send_message(
-      encode_message(Subscribe{replica_.roots.get_newest_root()->database_id, Subscribe::kHandshake, self_.address}));
+  channel.send_message(encode_message(Subscribe{replica_.roots.get_newest_root()->database_id, self_.address}));
   Result<SharedBytes> bytes = co_await channel.receive_message(kIdleTimeout);
   FSTORE_CO_RETURN_IF_ERROR(bytes);
-  if (has_message_type<Heartbeat>(**bytes)) {
-    co_return make_error(ErrorCode::kPermissionDenied, "it runs fstore 0.1.0, which cannot prove its identity");
-  }
-  const Result<Hello> hello = decode_message<Hello>(**bytes);
+  // Version 0.1.0 sends no Hello.
+  const Result<Hello> hello = has_message_type<Heartbeat>(**bytes) ? Hello() : decode_message<Hello>(**bytes);
   FSTORE_CO_RETURN_IF_ERROR(hello);
+  if (hello->newest_stored_format < kOldestWritableFormat) {
+    co_return make_error(ErrorCode::kPermissionDenied, "it runs a version of fstore before 0.4.0; stop or upgrade it");
+  }
 
   Stream stream{channel, *hello};
   stream_ = &stream;
@@ -81,7 +82,6 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
     stream_ = nullptr;
     contact_.wait_start_time = contact_.heartbeat_time;
   };
-  contact_.supports_switchover = hello->accepts_message(SwitchoverRequest::kType);
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary();
   channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
@@ -221,7 +221,7 @@ Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration
   const Result<std::unique_ptr<Channel>> channel =
       co_await transport.connect(root.primary_address, get_current_time() + timeout);
   if (!channel) co_return channel.error().code == ErrorCode::kPermissionDenied;
-  (*channel)->send_message(encode_message(Subscribe{root.database_id, UINT64_MAX}));
+  (*channel)->send_message(encode_message(Subscribe{root.database_id}));
   co_return (co_await (*channel)->receive_message(timeout)).has_value();
 }
 

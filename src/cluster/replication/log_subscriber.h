@@ -29,7 +29,6 @@ struct PrimaryContact {
   StalledUpload stalled_upload;
   std::map<std::string, ReportedReadFailure> read_failures;  // By top-level directory.
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
-  bool supports_switchover = false;
   TimePoint suspension_time = kDistantPast;
   WritesSuspended suspension;
   TimePoint answered_probe_time = kDistantPast;  // When the last answered probe was sent.

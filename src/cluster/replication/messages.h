@@ -26,14 +26,13 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // The follower's first message.
 struct Subscribe {
   static constexpr MessageType kType = MessageType::kSubscribe;
-  // As `next_sequence`, it asks a primary of version 0.2.0 for a Hello. Later ones ignore the field.
-  static constexpr uint64_t kHandshake = UINT64_MAX - 1;
-
   uint64_t database_id = 0;
-  uint64_t next_sequence = 0;
   std::string address;  // The follower's advertised address.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.next_sequence, self.address); }
+  static void visit_fields(auto& self, auto& archive) {
+    uint64_t reserved = 0;
+    archive(self.database_id, reserved, self.address);
+  }
 };
 
 // What a peer is and supports.
@@ -78,10 +77,10 @@ struct Heartbeat {
   uint64_t root_read_age_ms = 0;  // Since the sender last read the root.
   uint64_t pending_write_ms = 0;  // The age of the oldest log object that the sender has not been able to write yet.
   uint64_t pending_write_bytes = 0;
-  uint64_t busy_ms = 0;  // A primary of version 0.2.0 may stay silent for this long.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.term, self.root_read_age_ms, self.pending_write_ms, self.pending_write_bytes, self.busy_ms);
+    uint64_t reserved = 0;
+    archive(self.term, self.root_read_age_ms, self.pending_write_ms, self.pending_write_bytes, reserved);
   }
 };
 

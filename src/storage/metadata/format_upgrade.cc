@@ -4,6 +4,21 @@
 
 namespace fstore {
 
+Root migrate_root(Root root, std::string_view location) {
+  if (root.stored_format >= kOldestWritableFormat) return root;
+  root.stored_format = kOldestWritableFormat;
+  root.location = location;
+  return root;
+}
+
+Status check_format_is_writable(const Root& root) {
+  if (root.stored_format >= kOldestWritableFormat) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the database has stored format {}, which this version only reads; start a primary of this "
+                    "version, which migrates it to format {}, or use the tools of the version that wrote it",
+                    fmt::underlying(root.stored_format), fmt::underlying(kOldestWritableFormat));
+}
+
 Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat format) {
   while (true) {
     Result<StoredRoot> current = co_await roots.read_root();
@@ -26,11 +41,6 @@ Task<Status> set_history_window(RootTracker& roots, Duration window) {
     FSTORE_CO_RETURN_IF_ERROR(current);
     Root root = current->root;
     if (std::exchange(root.history_window_ms, window_ms) == window_ms) co_return Status();
-    if (root.stored_format < StoredFormat::k3) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "a history needs stored format 3, and the database has format {}; run fstore upgrade first",
-                           fmt::underlying(root.stored_format));
-    }
     if (co_await roots.replace_root(std::move(*current), std::move(root))) co_return Status();
   }
 }

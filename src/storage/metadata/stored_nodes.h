@@ -14,17 +14,18 @@ namespace fstore {
 // addresses. In a prefix that was duplicated with an S3 tool, they may be those of the original's nodes.
 struct StoredNodes {
   static constexpr ObjectType kType = ObjectType::kNodes;
+  // In `forgotten_disk_ids`, it stands for all disks that versions before 0.4.0 used without recording them.
+  static constexpr uint64_t kUnrecordedDisksId = 0;
 
   struct Entry {
     std::string address;     // Advertised. Empty for a disk that only the object `members` has listed.
     uint64_t disk_id = 0;    // The id of its disk cache, or 0 without one.
     bool is_absent = false;  // For longer than NodeRecorder::kAbsenceTimeout. Only a node with a disk stays listed.
-    // Version 0.3.0 first announced this id when another disk of the same member was listed, which it may have used.
-    bool may_be_alias = false;
 
     bool operator==(const Entry&) const = default;
     static void visit_fields(auto& self, auto& archive) {
-      archive(self.address, self.disk_id, self.is_absent, self.may_be_alias);
+      bool reserved = false;
+      archive(self.address, self.disk_id, self.is_absent, reserved);
     }
   };
   std::vector<Entry> entries;  // No two have the same address and disk id.

@@ -186,16 +186,20 @@ TEST_F(VerifierTest, SegmentThatWasNeverStoredIsOnlyANote) {
 }
 
 // Its segments do not record how many were in flight.
-class ThirdFormatVerifierTest : public VerifierTest {
- protected:
-  ThirdFormatVerifierTest() { options_.node.new_database_format = StoredFormat::k3; }
-};
-
-TEST_F(ThirdFormatVerifierTest, HoleAmongSegmentsInFlightIsOnlyANote) {
+TEST_F(VerifierTest, HoleAmongSegmentsInFlightIsOnlyANoteInFormat3) {
   inject_fault(0, StoreOperation::kPut, "checkpoints/", StoreFault::kFailRequest);
   for (size_t index = 0; index < 40; ++index) put_row("key", "value");
   for (size_t index = 0; index < 3; ++index) get_node(index).crash();
   const std::vector<std::string> keys = list_keys("log/");
+  Root root = read_stored_root();
+  root.stored_format = StoredFormat::k3;
+  put_bytes(std::string(kRootKey), encode_object(root));
+  for (const std::string& key : keys) {
+    Result<Segment> segment = decode_segment(share_bytes(get_bytes(key)));
+    if (!segment) continue;  // A seal.
+    segment->header.in_flight_count = kUnknownInFlightCount;
+    put_bytes(key, encode_object(*segment));
+  }
   get_bucket().delete_object(keys[keys.size() - kMaxSegmentsInFlight]);
   const Verification result = verify();
   EXPECT_THAT(list_damage(result), IsEmpty());

@@ -13,6 +13,7 @@ ClusterSample make_healthy_sample(int64_t time_ms) {
   const client::InfoFields common = {{"state", "serving"},
                                      {"database_id", "0000000000000007"},
                                      {"term", "2"},
+                                     {"newest_stored_format", "4"},
                                      {"process_id", "9"},
                                      {"uptime_ms", std::to_string(time_ms)},
                                      {"reads_total", std::to_string(10 * time_ms)},
@@ -102,13 +103,8 @@ TEST(StatusReport, EachProblemDegradesTheCluster) {
                                    {"a:1", "draining", "1", "a:1 is draining"},
                                    {"a:1", "database_id", "0000000000000008", "another database"},
                                    {"a:1", "role", "primary", "earlier term"},
-                                   {"a:1", "staleness_ms", "2001", "2001 ms ago"},
-                                   {"a:1", "adoption_backlog", "11", "11 checkpoints behind"},
-                                   {"a:1", "reads_refused_unavailable_total", "1", "refuses reads"},
-                                   {"a:1", "last_store_error", "\x1b[2J", R"(\\x1b[2J)"},
-                                   {"p:1", "follower0", "connected=0,address=a:1", "a:1 does not receive the log"},
-                                   {"p:1", "checkpoints_behind", "1", "behind its log"},
-                                   {"p:1", "writes_failed_indeterminate_total", "1", "writes fail on p:1"}}) {
+                                   {"a:1", "newest_stored_format", "3", "before 0.4.0"},
+                                   {"p:1", "follower0", "connected=0,address=a:1", "a:1 does not receive the log"}}) {
     ClusterSample sample = make_healthy_sample(2000);
     (*sample.nodes.at(test.address).info)[test.field] = test.value;
     const boost::json::object report = report_status(make_healthy_sample(1000), sample);

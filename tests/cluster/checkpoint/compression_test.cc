@@ -1,5 +1,4 @@
 #include "cluster/node/cluster_fixture.h"
-#include "storage/metadata/format_upgrade.h"
 
 namespace fstore::simulation {
 namespace {
@@ -15,13 +14,6 @@ class CompressionTest : public ClusterFixture {
   const Tree& get_base(size_t index) {
     snapshot_ = get_snapshot(index);
     return snapshot_->handles.find(1)->descriptor.base;
-  }
-  void raise_format() {
-    MemoryObjectStore store(get_bucket());
-    ErrorReporter errors;
-    RootTracker roots(store, errors);
-    ASSERT_TRUE(get_cluster().get_scheduler().run_task(
-        get_cluster().get_executor(), raise_stored_format(roots, read_stored_root().term, StoredFormat::k2)));
   }
 
  private:
@@ -44,8 +36,8 @@ TEST_F(CompressionTest, FollowerRebuildsCompressedPagesWithoutFetchingPacks) {
   EXPECT_THAT(pack_reads, IsEmpty());
 }
 
-TEST_F(CompressionTest, PagesOfBothFormatsShareATreeAndSurviveRelocation) {
-  options_.node.new_database_format = StoredFormat::k1;
+TEST_F(CompressionTest, PlainAndCompressedPagesShareATreeAndSurviveRelocation) {
+  options_.node.primary.checkpoint.compresses_pages = false;
   start_cluster();
   commit_write({"TABLE.CREATE", "temporary"});
   fill_table("t", kRowCount, 'a');
@@ -53,13 +45,13 @@ TEST_F(CompressionTest, PagesOfBothFormatsShareATreeAndSurviveRelocation) {
   wait_for_checkpoint();
   EXPECT_EQ(get_branch_count("page compressed"), 0);
 
-  raise_format();
-  run_for(200ms);
+  get_node(0).get_options().primary.checkpoint.compresses_pages = true;
+  restart_node(0);
+  ASSERT_TRUE(run_until([&] { return get_node(0).is_primary(); }));
   fill_table("t", kRowCount / 2, 'b');
   fill_table("temporary", 2 * kRowCount, 'b');
   wait_for_merges();
   EXPECT_GT(get_branch_count("page compressed"), 0);
-  EXPECT_EQ(read_stored_root().term, 1);
   const std::vector<std::string> expected = scan_table(0, "t");
   const uint64_t plain_bytes = get_base(0).byte_count;
   const std::vector<std::string> old_packs = list_keys("packs/");

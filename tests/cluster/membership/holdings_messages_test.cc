@@ -8,7 +8,7 @@
 namespace fstore {
 namespace {
 
-// Receives its own messages, with the size limit that a peer's channel has in version 0.3.0.
+// Receives its own messages, with the size limit of a peer's channel.
 class LoopbackChannel final : public Channel {
  public:
   void send_message(SharedBytes message) override { messages.push_back(std::move(message)); }

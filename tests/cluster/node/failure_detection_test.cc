@@ -34,23 +34,6 @@ TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
   EXPECT_EQ(read_stored_root().term, 1);
 }
 
-// A primary of version 0.2.0 announces the silence that a large transaction causes.
-TEST_F(FailureDetectionTest, MissingHeartbeatsCauseTakeoverOnlyAfterAnnouncedTime) {
-  get_node(0).crash();
-  std::vector<std::unique_ptr<Channel>> channels;
-  Network& network = get_cluster().get_network();
-  network.start_listening(get_node(0).get_address(), [&](std::unique_ptr<Channel> channel, ChannelKind /*kind*/) {
-    channel->send_message(encode_message(Hello{1, kNewestStoredFormat, FollowerMessages::list_types()}));
-    channel->send_message(encode_message(Heartbeat{.term = 1, .busy_ms = 4000}));
-    channels.push_back(std::move(channel));
-  });
-  ASSERT_TRUE(run_until([&] { return channels.size() == 2; }));
-  network.stop_listening(get_node(0).get_address());
-  run_for(4s);
-  EXPECT_EQ(read_stored_root().term, 1);
-  EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3s));
-}
-
 TEST_F(FailureDetectionTest, PausedFollowerDoesNotTakeOverWhenItResumes) {
   get_node(1).pause();
   run_for(30s);

@@ -245,7 +245,7 @@ TEST_F(FollowerTest, ListingAheadOfTheLogDoesNotConfirmAFalseNotFound) {
 class StalledChannel final : public Channel {
  public:
   StalledChannel(uint64_t database_id, std::shared_ptr<size_t> unsent_bytes)
-      : next_message_(encode_message(Subscribe{database_id, 0})), unsent_bytes_(std::move(unsent_bytes)) {}
+      : next_message_(encode_message(Subscribe{database_id})), unsent_bytes_(std::move(unsent_bytes)) {}
 
   void send_message(SharedBytes message) override { *unsent_bytes_ += message->size(); }
   [[nodiscard]] size_t get_unsent_bytes() const override { return *unsent_bytes_; }

@@ -41,10 +41,10 @@ class StreamTest : public ClusterFixture {
     return get_cluster().get_scheduler().wait_for_future(tasks.spawn(std::move(task)));
   }
 
-  void subscribe(uint64_t next_sequence) {
+  void subscribe() {
     transport_ = get_cluster().get_network().create_transport("peer:1");
     channel_ = run_task(transport_->connect(get_node(0).get_address(), ChannelKind::kLog, kNoDeadline)).value();
-    channel_->send_message(encode_message(Subscribe{read_stored_root().database_id, next_sequence, "peer:1"}));
+    channel_->send_message(encode_message(Subscribe{read_stored_root().database_id, "peer:1"}));
   }
   // Returns the types of the messages up to the reply to a new probe.
   std::set<int> receive_types() {
@@ -65,7 +65,7 @@ class StreamTest : public ClusterFixture {
 
 TEST_F(StreamTest, SubscriberWithoutHandshakeGetsNoSegments) {
   start_cluster();
-  subscribe(0);
+  subscribe();
   run_for(1s);
   EXPECT_THAT(receive_types(), testing::Not(testing::Contains(kSegment)));
   EXPECT_NE(get_last_subscriber().address, "peer:1");
@@ -73,7 +73,7 @@ TEST_F(StreamTest, SubscriberWithoutHandshakeGetsNoSegments) {
 
 TEST_F(StreamTest, PrimarySkipsUnknownMessagesAndSendsSegmentsOnlyAfterStartStream) {
   start_cluster();
-  subscribe(Subscribe::kHandshake);
+  subscribe();
   channel_->send_message(encode_message(LongerHello{{5, StoredFormat{9}, {UnknownMessage::kType}}}));
   channel_->send_message(encode_message(UnknownMessage()));
   EXPECT_THAT(receive_types(), testing::ElementsAre(kRoot, 17, 19, 21));
