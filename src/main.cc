@@ -18,6 +18,7 @@
 #include "admin/cli/logging_options.h"
 #include "admin/cli/node_command.h"
 #include "admin/cli/purge_command.h"
+#include "admin/cli/repair_command.h"
 #include "admin/cli/router_command.h"
 #include "admin/cli/status_command.h"
 #include "admin/cli/transfer_commands.h"
@@ -78,6 +79,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);
   add_inspect_command(app, exit_code);
+  add_repair_command(app, exit_code);
   add_upgrade_command(app, exit_code);
   add_user_command(app, exit_code);
   add_transfer_commands(app, exit_code);

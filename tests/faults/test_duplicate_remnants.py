@@ -3,6 +3,9 @@
 import pytest
 
 from harness.erasure import MarkerSearch
+from harness.repair import (
+    repair_database,
+)
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import IMPORTED_PACK_PREFIX, SHORT_RETENTION, read_tables, run_successfully, write_tables
@@ -48,8 +51,7 @@ def test_purge_erases_the_packs_of_an_import_that_the_log_lacks(cluster):
     assert read_tables(cluster.start_follower().connect()) == kept_tables
 
 
-@pytest.mark.xfail(reason="duplicates of one original share their object names", strict=False)
-def test_late_segment_of_a_duplicate_spares_the_next_duplicate(cluster):
+def test_repair_starts_a_duplicate_despite_a_late_segment_of_the_previous_duplicate(cluster):
     original = cluster.start_primary()
     original.wait_for_checkpoint(original.connect().write("TABLE.CREATE", "t"))
     assert original.stop() == 0
@@ -68,6 +70,8 @@ def test_late_segment_of_a_duplicate_spares_the_next_duplicate(cluster):
     second = cluster.start_primary(store=format_store_url(cluster.store_port) + "/duplicate")
     second.connect().write("ROW.PUT", "t", "key", "acknowledged")
     gate.release_requests()
+    second.kill()
+    repair_database(cluster, loses_data=True, store=format_store_url(cluster.store_port) + "/duplicate")
     second.restart()
     wait_until(lambda: second.has_info(state="serving", role="primary"), "the primary has restarted", 10)
     assert second.connect().read_latest("ROW.GET", "t", "key") == b"acknowledged"

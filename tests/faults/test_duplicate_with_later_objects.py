@@ -2,9 +2,12 @@
 
 import pytest
 
+from harness.repair import (
+    assert_primary_refuses_to_start,
+    repair_database,
+)
 from harness.store import format_store_url
 from harness.transfer import run_successfully
-from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
@@ -37,11 +40,18 @@ def test_duplicate_ignores_later_manifests_of_its_original(cluster, checkpoint_c
         assert node.connect().read_latest("ROW.SCAN", "t") == [b"key", b"value"]
 
 
-@pytest.mark.xfail(reason="below format 4, nothing tells the duplicate from an outdated root", strict=False)
-def test_duplicate_of_format_3_ignores_later_manifests_of_its_original(cluster):
-    node = cluster.spawn_node("primary", store=duplicate_log_before_manifests(cluster, 1, create_format=3))
-    wait_until(lambda: "rolled the root back" in node.read_log() or "primary of term" in node.read_log(), "it decides")
-    assert "primary of term" in node.read_log()
+def test_repair_starts_a_duplicate_with_later_manifests_that_was_copied_back(cluster):
+    original = start_original(cluster)
+    root, log_keys = cluster.store.get_object("root"), cluster.store.list_objects("log/").keys()
+    for index in range(2):
+        original.wait_for_checkpoint(original.connect().write("ROW.PUT", "t", index, "value"))
+    original.kill()
+    for key in cluster.store.list_objects("log/").keys() - log_keys:
+        cluster.store.delete_object(key)
+    cluster.store.put_object("root", root)
+    assert_primary_refuses_to_start(cluster)
+    repair_database(cluster)
+    assert cluster.start_primary().connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"0", b"1", b"key"]
 
 
 def test_backup_of_the_root_whose_packs_were_not_copied_is_not_restored(cluster):
@@ -55,6 +65,8 @@ def test_backup_of_the_root_whose_packs_were_not_copied_is_not_restored(cluster)
     for key in cluster.store.list_objects("packs/").keys() - pack_keys:
         cluster.store.delete_object(key)
     cluster.store.put_object("root", root)
+    assert_primary_refuses_to_start(cluster)
+    repair_database(cluster)
     primary = cluster.start_primary()
     assert primary.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"key", b"later"]
     run_successfully(cluster, "inspect", verify=True)

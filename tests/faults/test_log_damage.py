@@ -430,7 +430,7 @@ def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):
     cluster.store.put_object("root", old_root)
     primary.restart()
     primary.wait_until_primary()
-    assert primary.has_info(term=4)
+    assert primary.get_info()["term"] >= 4  # Restoring the backup of the root takes a term.
     assert count_rows(primary) == 2
 
 

@@ -2,6 +2,10 @@
 
 import pytest
 
+from harness.repair import (
+    assert_primary_refuses_to_start,
+    repair_database,
+)
 from harness.transfer import generate_tables, read_tables, run_successfully, write_tables
 from harness.waiting import wait_until
 
@@ -51,52 +55,48 @@ def kill_primary_after_manifest(cluster, has_page_list=True, **options):
     return tables, pack_keys
 
 
-@pytest.mark.parametrize(("stored_format", "has_page_list"), [(3, True), (4, True), (4, False)])
-def test_takeover_publishes_the_checkpoint_that_replaces_a_lost_pack(cluster, stored_format, has_page_list):
-    tables, pack_keys = kill_primary_after_manifest(cluster, has_page_list, create_format=stored_format)
+@pytest.mark.parametrize("has_page_list", [True, False])
+def test_repair_publishes_the_checkpoint_that_replaces_a_lost_pack(cluster, has_page_list):
+    tables, pack_keys = kill_primary_after_manifest(cluster, has_page_list)
     for key in pack_keys:
         cluster.store.delete_object(key)
     follower = cluster.start_follower()
+    assert_primary_refuses_to_start(cluster)
+    assert "loss: none" in run_successfully(cluster, "repair", apply=True)
     primary = cluster.start_primary()
     follower.wait_for_checkpoint(primary.get_info()["checkpoint_position"])
     assert read_tables(primary.connect()) == read_tables(follower.connect()) == tables
     run_successfully(cluster, "inspect", verify=True)
 
 
-def test_takeover_does_not_publish_a_checkpoint_whose_own_pack_is_missing(cluster):
+def test_repair_needs_consent_if_each_checkpoint_lacks_another_pack(cluster):
     kill_primary_after_manifest(cluster)
-    for key in cluster.store.list_objects("packs/"):
+    for key in [*cluster.store.list_objects("packs/"), min(cluster.store.list_objects("log/0000000001/"))]:
         cluster.store.delete_object(key)
-    node = cluster.spawn_node("primary")
-    wait_until(lambda: "rolled the root back" in node.read_log(), "the node names the cause")
-    assert "published checkpoint" not in node.read_log()
+    assert_primary_refuses_to_start(cluster)
+    assert "missing pack 1 of" in repair_database(cluster, loses_data=True)
+    client = cluster.start_primary().connect()
+    client.write("TABLE.CREATE", "other")
+    client.expect_error("UNAVAILABLE", "ROW.SCAN", "t0")
 
 
-@pytest.mark.xfail(reason="the second primary may have sent DELETEs for the unpublished checkpoint", strict=False)
-def test_takeover_after_a_second_primary_died_before_its_first_manifest(cluster):
-    _, pack_keys = kill_primary_after_manifest(cluster)
+def test_repair_after_a_second_primary_died_before_its_first_manifest(cluster):
+    tables, pack_keys = kill_primary_after_manifest(cluster)
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/packs/"})
     cluster.start_primary().kill()
     cluster.page_store.set_faults()
     for key in pack_keys:
         cluster.store.delete_object(key)
-    node = cluster.spawn_node("primary")
-    wait_until(lambda: "rolled the root back" in node.read_log() or "primary of term" in node.read_log(), "it decides")
-    assert "primary of term" in node.read_log()
+    assert_primary_refuses_to_start(cluster)
+    repair_database(cluster)
+    assert read_tables(cluster.start_primary().connect()) == tables
 
 
-@pytest.mark.parametrize(
-    "object_type",
-    [pytest.param("manifest", marks=pytest.mark.xfail(reason="only the manifest shows that the log is whole")), "pack"],
-)
+@pytest.mark.parametrize("object_type", ["manifest", "pack"])
 def test_undeliverable_object_of_an_unpublished_checkpoint_does_not_block_a_takeover(cluster, object_type):
     tables, pack_keys = kill_primary_after_manifest(cluster)
     manifest_key = max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest"))
     key = manifest_key if object_type == "manifest" else max(pack_keys)
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
-    node = cluster.spawn_node("primary")
-    if object_type == "manifest":  # Bounds the duration of the expected failure.
-        wait_until(lambda: node.has_info(state="serving"), "the node serves", 10)
-    node.wait_until_primary()
-    assert node.connect().read_latest("ROW.GET", "t0", "new") == tables[b"t0"][b"new"]
+    assert cluster.start_primary().connect().read_latest("ROW.GET", "t0", "new") == tables[b"t0"][b"new"]
     cluster.page_store.wait_for_injections(1)

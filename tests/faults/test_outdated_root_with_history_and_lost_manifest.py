@@ -4,6 +4,9 @@ import time
 
 import pytest
 
+from harness.repair import (
+    start_primary_without_backups,
+)
 from harness.transfer import SHORT_RETENTION, generate_tables, read_tables
 from harness.waiting import wait_until
 
@@ -12,10 +15,11 @@ pytestmark = pytest.mark.page_store
 TABLES = generate_tables("t", [20, 300])
 
 
-@pytest.mark.parametrize("stored_format", [3, 4])
-def test_outdated_root_destroys_no_table(cluster, stored_format):
+@pytest.mark.parametrize("has_backups", [False, True])
+def test_outdated_root_destroys_no_table(cluster, has_backups):
     options = SHORT_RETENTION | {"checkpoint_interval": "200ms"}
-    primary = cluster.start_primary(create_history="1d", create_format=stored_format, **options)
+    options |= {"create_history": "1d"}
+    primary = cluster.start_primary(**options) if has_backups else start_primary_without_backups(cluster, **options)
     client = primary.connect()
     primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other"))
     time.sleep(2)  # The history keeps no later checkpoint for 5 minutes.

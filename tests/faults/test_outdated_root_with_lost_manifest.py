@@ -2,17 +2,22 @@
 
 import pytest
 
+from harness.repair import (
+    assert_primary_refuses_to_start,
+    damage_object,
+    repair_database,
+    start_primary_without_backups,
+)
 from harness.transfer import SHORT_RETENTION
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
-NO_EVIDENCE = pytest.mark.xfail(raises=AssertionError, reason="no intact manifest shows that the root is outdated")
 
-
-def roll_back_root(cluster, stored_format, table_names):
+def roll_back_root(cluster, has_backups, table_names):
     """Creates each table in its own checkpoint. Returns the key of the newest manifest."""
-    primary = cluster.start_primary(create_format=stored_format, create_history="0s", **SHORT_RETENTION)
+    options = SHORT_RETENTION | {"create_history": "0s"}
+    primary = cluster.start_primary(**options) if has_backups else start_primary_without_backups(cluster, **options)
     client = primary.connect()
     primary.wait_for_checkpoint(client.write("TABLE.CREATE", "first"))
     outdated_root = cluster.store.get_object("root")
@@ -20,35 +25,29 @@ def roll_back_root(cluster, stored_format, table_names):
         primary.wait_for_checkpoint(client.write("TABLE.CREATE", name))
     wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
     primary.kill()
+    cluster.page_store.set_faults()
     cluster.store.put_object("root", outdated_root)
     return max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest"))
 
 
-def damage_object(cluster, key):
-    body = cluster.store.get_object(key)
-    cluster.store.put_object(key, body[:-1] + bytes([body[-1] ^ 1]))
-
-
-def assert_refusal_or_all_tables(cluster, table_names):
-    node = cluster.spawn_node("primary")
-
-    def is_primary():
-        return node.has_info(state="serving", role="primary")
-
-    wait_until(lambda: is_primary() or "opening the database" in node.read_log(), "the node starts or refuses")
-    if is_primary():
-        assert node.connect().read_latest("TABLE.LIST") == [b"first", *table_names]
-
-
-@pytest.mark.parametrize("stored_format", [3, 4], ids=["without_backup", "with_backup"])
-@pytest.mark.parametrize("later_manifest_count", [pytest.param(1, marks=NO_EVIDENCE), 3])
+@pytest.mark.parametrize("has_backups", [False, True], ids=["without_backup", "with_backup"])
+@pytest.mark.parametrize("later_manifest_count", [1, 3])
 @pytest.mark.parametrize("manifest_state", ["deleted", "damaged"])
-def test_outdated_root_is_refused_or_restored(cluster, manifest_state, later_manifest_count, stored_format):
+def test_outdated_root_is_refused_until_the_loss_is_accepted(
+    request, cluster, manifest_state, later_manifest_count, has_backups
+):
     table_names = [b"later%d" % index for index in range(later_manifest_count)]
-    key = roll_back_root(cluster, stored_format, table_names)
-    assert bool(cluster.store.list_objects("history/")) == (stored_format == 4)
+    key = roll_back_root(cluster, has_backups, table_names)
+    assert bool(cluster.store.list_objects("history/")) == has_backups
     if manifest_state == "deleted":
         cluster.store.delete_object(key)
     else:
         damage_object(cluster, key)
-    assert_refusal_or_all_tables(cluster, table_names)
+    if (manifest_state, later_manifest_count, has_backups) == ("deleted", 1, False):
+        request.applymarker(
+            pytest.mark.xfail(raises=AssertionError, reason="the store has lost all evidence of the root")
+        )
+    assert_primary_refuses_to_start(cluster)
+    # Without a backup, nothing shows that a deleted manifest has existed.
+    repair_database(cluster, loses_data=has_backups or manifest_state == "damaged")
+    assert cluster.start_primary().connect().read_latest("TABLE.LIST") == [b"first", *table_names[:-1]]

@@ -5,6 +5,9 @@ from contextlib import suppress
 import pytest
 
 from harness.client import Client
+from harness.repair import (
+    list_root_backups,
+)
 from harness.router import start_router
 from harness.transfer import run_successfully
 from harness.waiting import wait_until
@@ -23,7 +26,7 @@ def test_routed_connection_reads_after_the_root_was_restored(cluster):
 
     def write_and_list_backups():
         primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "key", "value"))
-        return cluster.store.list_objects("history/")
+        return len(list_root_backups(cluster)) > 1
 
     wait_until(write_and_list_backups, "a backup of the root is stored")
     for _ in range(6):
@@ -41,9 +44,8 @@ def test_routed_connection_reads_after_the_root_was_restored(cluster):
     assert direct.checkpoint_id >= before.checkpoint_id
 
 
-@pytest.mark.parametrize("stored_format", [3, 4])
-def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(cluster, stored_format):
-    primary = cluster.start_primary(create_format=stored_format, create_history="1h")
+def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(cluster):
+    primary = cluster.start_primary(create_history="1h")
     client = primary.connect()
     primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
     primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "first", "value"))

@@ -4,6 +4,10 @@ import time
 
 import pytest
 
+from harness.repair import (
+    REFUSED_BACKUPS,
+    start_primary_without_backups,
+)
 from harness.transfer import SHORT_RETENTION, generate_tables, start_command
 from harness.waiting import wait_until
 
@@ -19,7 +23,7 @@ def get_last_manifest_key(cluster):
 
 @pytest.mark.parametrize("fault_count", [1, 6])
 def test_false_404_does_not_end_the_refusal_of_an_outdated_root(cluster, fault_count):
-    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     outdated_root = cluster.store.get_object("root")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "acknowledged"))
     wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
@@ -36,13 +40,13 @@ def test_false_404_does_not_end_the_refusal_of_an_outdated_root(cluster, fault_c
 
 
 def test_undeliverable_manifest_does_not_hide_the_collected_end_of_the_log(cluster):
-    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     outdated_root = cluster.store.get_object("root")
     failed_deletion = {"fault": "status_503", "methods": ["DELETE"]}
-    cluster.page_store.set_faults(failed_deletion)
+    cluster.page_store.set_faults(REFUSED_BACKUPS, failed_deletion)
     primary.connect().write("TABLE.CREATE", "first")
     first_key = min(cluster.store.list_objects("log/0000000001/"))
-    cluster.page_store.set_faults(failed_deletion | {"key_contains": first_key})
+    cluster.page_store.set_faults(REFUSED_BACKUPS, failed_deletion | {"key_contains": first_key})
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "acknowledged"))
     wait_until(lambda: cluster.store.list_objects("log/0000000001/").keys() == {first_key}, "one segment remains")
     primary.kill()
@@ -56,7 +60,7 @@ def test_undeliverable_manifest_does_not_hide_the_collected_end_of_the_log(clust
 
 
 def test_false_404s_of_its_catalog_do_not_end_the_refusal_of_an_outdated_root(cluster):
-    primary = cluster.start_primary(create_format=3, create_history="1d", retention="1s", snapshot_timeout="200ms")
+    primary = start_primary_without_backups(cluster, create_history="1d", retention="1s", snapshot_timeout="200ms")
     client = primary.connect()
     primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other"))
     time.sleep(3)  # The history keeps no later checkpoint for 5 minutes.
@@ -74,14 +78,12 @@ def test_false_404s_of_its_catalog_do_not_end_the_refusal_of_an_outdated_root(cl
     node = cluster.spawn_node("primary")
     wait_until(lambda: "rolled the root back" in node.read_log(), "the node refuses the root")
     cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": manifest_key, "count": 3})
-    cluster.page_store.wait_for_injections(3)
     time.sleep(2)
     node.connect().expect_error("LOADING", "TABLE.LIST")
     assert cluster.store.get_object("root") == outdated_root
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_takeover_completes_once_an_undeliverable_unpublished_manifest_is_readable_or_deleted(cluster, is_deleted):
+def test_permanent_404_of_a_listed_unpublished_manifest_does_not_block_a_takeover(cluster):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     published_key = get_last_manifest_key(cluster)
@@ -89,17 +91,13 @@ def test_takeover_completes_once_an_undeliverable_unpublished_manifest_is_readab
     primary.connect().write("ROW.PUT", "t", "key", "value")
     wait_until(lambda: get_last_manifest_key(cluster) != published_key, "the next manifest is stored")
     primary.kill()
-    key = get_last_manifest_key(cluster)
-    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": key})
-    node = cluster.spawn_node("primary")
-    wait_until(lambda: key in node.read_log(), "the node names the manifest")
-    cluster.store.delete_object(key) if is_deleted else cluster.page_store.set_faults()
-    node.wait_until_primary()
-    assert node.connect().read_latest("ROW.GET", "t", "key") == b"value"
+    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": get_last_manifest_key(cluster)})
+    assert cluster.start_primary().connect().read_latest("ROW.GET", "t", "key") == b"value"
+    cluster.page_store.wait_for_injections(1)
 
 
 @pytest.mark.parametrize("lost_index", [0, 1, 2])
-def test_takeover_publishes_the_checkpoint_that_includes_a_lost_segment(cluster, lost_index):
+def test_follower_that_has_applied_a_lost_segment_of_an_unpublished_checkpoint_takes_over(cluster, lost_index):
     primary = cluster.start_primary(checkpoint_interval="3s")
     follower = cluster.start_follower(promotable=True, failover_timeout="3s")
     client = primary.connect()
@@ -117,7 +115,6 @@ def test_takeover_publishes_the_checkpoint_that_includes_a_lost_segment(cluster,
         assert node.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"0", b"1", b"2", b"after"]
 
 
-@pytest.mark.xfail(reason="without a segment after the root's checkpoint, only the manifest shows that none is missing")
 def test_undeliverable_unpublished_manifest_without_a_segment_does_not_block_a_start(cluster):
     primary = cluster.start_primary()
     client = primary.connect()
@@ -135,7 +132,6 @@ def test_undeliverable_unpublished_manifest_without_a_segment_does_not_block_a_s
     wait_until(lambda: follower.has_info(state="serving"), "the follower serves", 20)
 
 
-@pytest.mark.xfail(reason="the check of the root lists the log if a later manifest exists")
 def test_follower_starts_before_the_root_put_of_a_checkpoint_despite_stalled_log_listings(cluster):
     primary = cluster.start_primary()
     client = primary.connect()

@@ -4,6 +4,13 @@ import time
 
 import pytest
 
+from harness.repair import (
+    assert_primary_refuses_to_start,
+    list_root_backups,
+    repair_database,
+    repair_root_and_restart,
+    start_primary_without_backups,
+)
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
@@ -41,13 +48,15 @@ def test_primary_rewrites_a_root_that_the_store_cannot_deliver(cluster):
 
 
 @pytest.mark.parametrize(("has_checkpoint", "size"), [(False, -1), (True, -1), (True, 0)])
-def test_primary_restores_a_root_that_was_overwritten_with_a_damaged_object(cluster, has_checkpoint, size):
+def test_repair_restores_a_root_that_was_overwritten_with_a_damaged_object(cluster, has_checkpoint, size):
     primary = cluster.start_primary(**({} if has_checkpoint else {"checkpoint_interval": "1h"}))
     follower = cluster.start_follower()
     position = write_first_row(primary)
     if has_checkpoint:
         follower.wait_for_checkpoint(position)
+    wait_until(lambda: list_root_backups(cluster), "the root has a backup")
     cluster.store.put_object("root", cluster.store.get_object("root")[:size])
+    repair_root_and_restart(cluster, primary)
     wait_until_writable(primary)
     assert follower.connect().read_latest("ROW.GET", "t", "after") == b"value"
     assert_store_has_keys(cluster, [b"after", b"before"])
@@ -66,6 +75,7 @@ def test_deposed_primary_does_not_repair_the_root_of_its_successor(cluster):
     assert cluster.store.get_object("root") == b"damaged"
     deposed.kill()
     successor.resume()
+    repair_root_and_restart(cluster, successor)
     wait_until_writable(successor)
     assert_store_has_keys(cluster, [b"after", b"before", b"successor"])
 
@@ -126,9 +136,10 @@ def test_nodes_exit_when_the_placeholder_of_a_copy_replaces_their_root(cluster, 
     assert cluster.start_primary().connect().read_latest("TABLE.LIST") == [b"t"]
 
 
-def roll_back_root_after_collection(cluster, term_count, **options):
+def roll_back_root_after_collection(cluster, term_count, has_backups=True, **options):
     """The database then has the keys `before`, and one for each term."""
-    primary = cluster.start_primary(**SHORT_RETENTION, **options)
+    options |= SHORT_RETENTION
+    primary = cluster.start_primary(**options) if has_backups else start_primary_without_backups(cluster, **options)
     old_root = cluster.store.get_object("root")
     write_first_row(primary)
     for term in range(1, term_count + 1):
@@ -140,6 +151,7 @@ def roll_back_root_after_collection(cluster, term_count, **options):
         lambda: max(cluster.store.list_objects("log/").values(), default=0) <= SEAL_BYTES, "the log is collected"
     )
     primary.kill()
+    cluster.page_store.set_faults()
     cluster.store.put_object("root", old_root)
 
 
@@ -152,7 +164,7 @@ def test_primary_recovers_every_write_after_the_root_was_rolled_back(cluster, te
 
 
 def test_nothing_uses_an_outdated_root_that_has_no_backup(cluster):
-    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
+    roll_back_root_after_collection(cluster, 1, has_backups=False, create_history="0s")
     result = run_command(cluster, "copy", to=format_store_url(cluster.store_port) + "-copy", retry_timeout="1s")
     assert result.returncode == 1
     assert "rolled the root back" in result.stderr
@@ -166,7 +178,7 @@ def test_nothing_uses_an_outdated_root_that_has_no_backup(cluster):
     ("fault", "key_part"), [("status_503", ".manifest"), ("corrupt_body", ".manifest"), ("status_503", "/log/")]
 )
 def test_failed_reads_do_not_end_the_refusal_of_an_outdated_root(cluster, fault, key_part):
-    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
+    roll_back_root_after_collection(cluster, 1, has_backups=False, create_history="0s")
     outdated_root = cluster.store.get_object("root")
     node = cluster.spawn_node("primary")
     wait_until(lambda: "rolled the root back" in node.read_log(), "the node names the cause")
@@ -181,7 +193,7 @@ def test_failed_reads_do_not_end_the_refusal_of_an_outdated_root(cluster, fault,
 @pytest.mark.parametrize("collected_index", [0, 1])
 @pytest.mark.parametrize("has_second_term", [False, True])
 def test_outdated_root_with_a_partly_collected_log_is_refused(cluster, has_second_term, collected_index):
-    primary = cluster.start_primary(create_format=3, create_history="0s", retention="1h")
+    primary = start_primary_without_backups(cluster, create_history="0s", retention="1h")
     if has_second_term:  # Otherwise, the log of the outdated root starts at sequence 0.
         primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     outdated_root, earlier_log = cluster.store.get_object("root"), cluster.store.list_objects("log/")
@@ -201,12 +213,11 @@ def test_outdated_root_with_a_partly_collected_log_is_refused(cluster, has_secon
     assert cluster.store.get_object("root") == outdated_root
 
 
-@pytest.mark.xfail(reason="below format 4, no backup of the root exists")
-def test_primary_recovers_from_an_outdated_root_that_has_no_backup(cluster):
-    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
-    node = cluster.spawn_node("primary")
-    wait_until(lambda: "rolled the root back" in node.read_log() or "primary of term" in node.read_log(), "it decides")
-    assert "primary of term" in node.read_log()
+def test_repair_recovers_from_an_outdated_root_that_has_no_backup(cluster):
+    roll_back_root_after_collection(cluster, 1, has_backups=False, create_history="0s")
+    assert_primary_refuses_to_start(cluster)
+    repair_database(cluster)
+    cluster.start_primary()
     assert_store_has_keys(cluster, [b"1", b"before"])
 
 
@@ -217,11 +228,11 @@ def test_only_the_newest_backups_of_the_root_stay(cluster):
 
     def write_and_list_backups():
         primary.connect().write("ROW.PUT", "t", "key", "value")
-        keys.update(cluster.store.list_objects("history/"))
+        keys.update(list_root_backups(cluster))
         return len(keys) >= 4
 
     wait_until(write_and_list_backups, "several backups are written")
-    wait_until(lambda: len(cluster.store.list_objects("history/")) == 1, "one backup remains")
+    wait_until(lambda: len(list_root_backups(cluster)) == 1, "one backup remains")
 
 
 @pytest.mark.parametrize("fault", ["status_503", "status_507"])
@@ -229,7 +240,7 @@ def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     old_root = cluster.store.get_object("root")
     write_first_row(primary)
-    wait_until(lambda: cluster.store.list_objects("history/"), "a backup is written")
+    wait_until(lambda: list_root_backups(cluster), "a backup is written")
     cluster.page_store.set_faults({"fault": fault, "methods": ["PUT"], "key_contains": ".root"})
     primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "after", "value"))
     wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
@@ -243,15 +254,14 @@ def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
 
 
 def test_failed_backup_of_the_root_is_retried_without_further_deletions(cluster):
-    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     old_root = cluster.store.get_object("root")
-    cluster.page_store.set_faults({"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": ".root"})
     write_first_row(primary)
     wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
     time.sleep(2)  # The remaining garbage is collected.
     cluster.page_store.wait_for_injections(1)
     cluster.page_store.set_faults()
-    wait_until(lambda: cluster.store.list_objects("history/"), "a backup is written", 10)
+    wait_until(lambda: list_root_backups(cluster), "a backup is written", 10)
     primary.kill()
     cluster.store.put_object("root", old_root)
     assert cluster.start_primary().connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"before"]

@@ -5,6 +5,10 @@ from datetime import UTC, datetime
 
 import pytest
 
+from harness.repair import (
+    repair_root_and_restart,
+    start_primary_without_backups,
+)
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
@@ -34,6 +38,7 @@ def test_repair_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
     damage_root(cluster)
     primary.resume()
+    repair_root_and_restart(cluster, primary)
     wait_until_writable(primary)
     assert get_window(cluster) == "window: 3d"
 
@@ -50,6 +55,7 @@ def test_repair_of_the_root_preserves_the_stored_format(cluster):
     assert upgrade.wait_for_exit() == 0, upgrade.read_log()
     damage_root(cluster)
     primary.resume()
+    repair_root_and_restart(cluster, primary)
     wait_until_writable(primary)
     assert "already has stored format 5" in run_successfully(cluster, "upgrade")
 
@@ -67,22 +73,6 @@ def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-@pytest.mark.xfail(reason="only a running primary repairs the root", strict=False)
-def test_primary_starts_after_the_root_was_damaged(cluster):
-    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
-    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
-    wait_until(lambda: cluster.store.list_objects("history/"), "a backup of the root is stored")
-    primary.kill()
-    damage_root(cluster)
-    primary.restart()
-    try:
-        wait_until(lambda: primary.has_info(state="serving", role="primary"), "the node takes over", 15)
-        assert primary.connect().read_latest("TABLE.LIST") == [b"t"]
-    finally:  # The node may have exited, which would be an error in the teardown.
-        primary.popen.kill()
-        primary.wait_for_exit()
-
-
 def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
     primary = cluster.start_primary(use_proxies=True, create_history="1h")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -94,6 +84,7 @@ def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
     gate.wait_until_holding()
     damage_root(cluster)
     primary.resume()
+    repair_root_and_restart(cluster, primary)
     wait_until_writable(primary)
     assert get_window(cluster) == "window: 1h"
     gate.release_requests()
@@ -139,7 +130,7 @@ def test_primary_that_restores_its_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-def test_starting_node_leaves_a_damaged_root_to_the_paused_primary(cluster):
+def test_starting_node_leaves_a_damaged_root_to_the_repair(cluster):
     primary = cluster.start_primary(create_history="1h")
     follower = cluster.start_follower()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -150,6 +141,7 @@ def test_starting_node_leaves_a_damaged_root_to_the_paused_primary(cluster):
     assert cluster.spawn_node("follower").wait_for_exit() == 1
     assert cluster.store.get_object("root") == b"damaged"
     primary.resume()
+    repair_root_and_restart(cluster, primary)
     wait_until_writable(primary)
     assert follower.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"first", b"key"]
 
@@ -189,7 +181,7 @@ def test_damaged_root_is_not_replaced_by_a_backup_whose_log_was_collected(cluste
 
 def roll_back_root_without_backup(cluster):
     """Returns the outdated root. Its newest checkpoint is kept, and the log after that has been collected."""
-    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     run_successfully(cluster, "history", keep="1h")
     outdated_root = cluster.store.get_object("root")
@@ -222,7 +214,7 @@ def test_copy_of_a_past_state_refuses_an_outdated_root(cluster):
 
 
 def test_collector_of_a_full_store_keeps_the_packs_after_an_outdated_root(cluster):
-    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     candidate = cluster.start_follower(promotable=True, **SHORT_RETENTION)
     candidate.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     candidate.pause()

@@ -7,6 +7,7 @@
 #include "runtime/base/task_group.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 #include "storage/metadata/store_checker.h"
 
 namespace fstore {
@@ -16,7 +17,7 @@ namespace {
 Task<Status> ensure_root_is_current(ObjectStore& store, RootTracker& roots) {
   const Result<StoredRoot> stored = co_await roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
-  FSTORE_CO_RETURN_IF_ERROR(co_await restore_outdated_root(store, roots, stored->root));
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_root(store, stored->root, {.roots = &roots}));
   co_return check_format_is_writable(*roots.get_newest_root());
 }
 

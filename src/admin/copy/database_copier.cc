@@ -10,7 +10,7 @@
 #include "admin/copy/log_merger.h"
 #include "runtime/base/scheduling.h"
 #include "storage/format/coding.h"
-#include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
@@ -77,7 +77,9 @@ class DatabaseCopier {
   }
 
   Status check_source_root() {
-    return source_.retry_request([&] { return source_.run_task(check_root_not_outdated(source_.get_store(), root_)); });
+    return source_.retry_request([&] {
+      return source_.run_task(check_root(source_.get_store(), root_, {.is_reader = true})).map([](uint64_t) {});
+    });
   }
 
   Status read_unpinned_catalog() {

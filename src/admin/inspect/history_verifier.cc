@@ -41,6 +41,11 @@ class HistoryVerifier {
     findings_ = {};
     catalog_ = {};
     FSTORE_CO_RETURN_IF_ERROR(co_await read_kept_catalog(root_.rewind_to(kept)));
+    // After `fstore repair` has truncated the log, the slots before the first term of the new log are unused.
+    const bool is_truncated = std::ranges::any_of(root_.origins, [&](const CopyOrigin& origin) {
+      return kept.checkpoint.point.next_slot.term < origin.first_term && origin.first_term <= end.point.next_slot.term;
+    });
+    last_position_ = is_truncated ? end.point.position : UINT64_MAX;
     FSTORE_CO_RETURN_IF_ERROR(co_await check_log(kept.checkpoint.point, end.point.next_slot));
     erase_if(catalog_.packs, [&](const auto& entry) { return checked_packs_.contains(entry.first); });
     auto next_pack = catalog_.packs.begin();
@@ -99,7 +104,7 @@ class HistoryVerifier {
     position_ = start.position;
     bool is_near_damage = false;
     const size_t max_damage_count = findings_.damaged_objects.size() + kMaxDamagedSegmentCount;
-    while (slot_ < end_slot && findings_.damaged_objects.size() < max_damage_count) {
+    while (is_before(end_slot) && findings_.damaged_objects.size() < max_damage_count) {
       if (!std::exchange(is_near_damage, true)) {
         FSTORE_CO_RETURN_IF_ERROR(co_await replay_intact_log(end_slot));
         continue;
@@ -119,22 +124,25 @@ class HistoryVerifier {
         FSTORE_CO_RETURN_IF_ERROR(co_await skip_damaged_slot(end_slot));
       }
     }
-    if (slot_ < end_slot) {
+    if (is_before(end_slot)) {
       findings_.notes.push_back(fmt::format("the log from {} to {} was not checked, after {} damaged objects",
                                             get_log_key(slot_), get_log_key(end_slot), kMaxDamagedSegmentCount));
     }
     co_return Status();
   }
 
+  [[nodiscard]] bool is_before(LogSlot end_slot) const { return slot_ < end_slot && position_ < last_position_; }
+
   // Stops at `end_slot`, or after the last segment that precedes a damaged slot.
   Task<Status> replay_intact_log(LogSlot end_slot) {
     const auto visit = [&](const Segment& segment) -> Status {
       add_segment(segment);
       // A position as the target would leave out the empty segments after it.
-      return slot_ < end_slot ? Status() : make_error(ErrorCode::kPreconditionFailed, "the next checkpoint is reached");
+      return is_before(end_slot) ? Status()
+                                 : make_error(ErrorCode::kPreconditionFailed, "the next checkpoint is reached");
     };
     const Result<Position> position = co_await replay_log(store_, root_, {position_.value_or(0), slot_}, {}, visit);
-    if (position || slot_ >= end_slot || is_damage(position.error())) co_return Status();
+    if (position || !is_before(end_slot) || is_damage(position.error())) co_return Status();
     if (has_error_code(position, ErrorCode::kUnavailable)) co_return Status();  // read_log_slot() classifies it.
     co_return tl::unexpected(position.error());
   }
@@ -195,6 +203,7 @@ class HistoryVerifier {
   // Of the current part.
   Findings findings_;
   Catalog catalog_;
+  Position last_position_ = UINT64_MAX;
   LogSlot slot_;                      // The next to check.
   std::optional<Position> position_;  // That precedes it; unknown after a damaged slot.
 };

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "engine/prewarm/hot_set.h"
-#include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
@@ -108,8 +108,8 @@ Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store,
   FSTORE_CO_RETURN_IF_ERROR(log);
   if (!catalog) co_return std::nullopt;
   if (findings.damaged_objects.empty()) {
-    FSTORE_CO_RETURN_IF_ERROR(
-        findings.record_check(std::string(kRootKey), co_await check_root_not_outdated(store, root)));
+    const Result<uint64_t> last_used_id = co_await check_root(store, root);
+    FSTORE_CO_RETURN_IF_ERROR(findings.record_check(std::string(kRootKey), last_used_id.map([](uint64_t) {})));
   }
   co_return StoredDatabase{std::move(root), std::move(*catalog), std::move(*log)};
 }

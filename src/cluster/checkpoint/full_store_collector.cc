@@ -12,6 +12,7 @@
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/import_markers.h"
 #include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -225,7 +226,11 @@ Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots
     Catalog catalog;
     PackId next_pack = 0;
     Status status = stored.map([](const StoredRoot&) {});
-    if (status) status = co_await check_root_permits_collection(store, roots, stored->root);
+    // The term may be that of an unverified claim, for which the packs of later checkpoints look like orphans.
+    if (status && stored->root.term != get_checkpoint_term(stored->root) &&
+        stored->root.term != roots.get_own_first_slot().term) {
+      status = (co_await check_root(store, stored->root)).map([](uint64_t) {});
+    }
     const auto apply_manifest = [&](Manifest manifest) {
       for (const PackUsage& usage : manifest.packs) {
         if (!is_import_pack(usage.pack)) next_pack = std::max(next_pack, usage.pack + 1);

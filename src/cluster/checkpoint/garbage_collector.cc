@@ -142,6 +142,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     if (root_.history.holds_checkpoint_object(object.key)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
   }
+  if (object.key == kRootBackupMarkerKey) return false;
   if (const std::optional<RootBackupName> name = parse_root_backup_key(object.key)) return *name < newest_backup_name_;
   if (const auto name = parse_held_pack_list_key(object.key)) {
     // Only the primary knows that it is not about to name an earlier list of its term.
@@ -279,22 +280,30 @@ Task<Status> GarbageCollector::confirm_root() {
 }
 
 bool GarbageCollector::is_root_backup_due() const {
-  if (keeps_store_check_objects_ || errors_.is_store_full()) return false;
   if (!backed_up_root_) return true;
   // What later checkpoints release stays for the retention time. What the history releases does not.
   return backed_up_root_->history != root_.history ||
          (backed_up_root_->checkpoint != root_.checkpoint && get_current_time() - backup_time_ >= retention_);
 }
 
-// A failure must not stop the deletions: only they can free a full store.
+// A refused PUT must not stop the deletions: only they can free a full store.
 Task<> GarbageCollector::write_root_backup() {
   backed_up_root_ = root_;
   backup_time_ = get_current_time();
-  const Status status = co_await store_root_backup(store_, root_);
-  if (!status && status.error().code != ErrorCode::kStoreFull) {
-    errors_.report_error("writing a backup of the root", status.error());
+  if (!keeps_store_check_objects_ && !errors_.is_store_full()) {
+    Status status = co_await store_root_backup(store_, root_);
+    if (status) status = co_await store_root_backup_marker(store_);
+    if (status) co_return;
+    if (status.error().code != ErrorCode::kStoreFull)
+      errors_.report_error("writing a backup of the root", status.error());
+    if (!std::exchange(is_retrying_root_backup_, true)) tasks_.spawn(retry_root_backup());
   }
-  if (!status && !std::exchange(is_retrying_root_backup_, true)) tasks_.spawn(retry_root_backup());
+  Status status = co_await confirm_root();
+  if (status) status = co_await store_.delete_object(std::string(kRootBackupMarkerKey));
+  if (status) co_return;
+  errors_.report_error("deleting the marker of the root's backups", status.error());
+  backed_up_root_.reset();
+  co_await sleep_for(kRootBackupRetryInterval);
 }
 
 Task<> GarbageCollector::retry_root_backup() {
@@ -305,7 +314,7 @@ Task<> GarbageCollector::retry_root_backup() {
     const uint64_t version = root_.version;
     if (status) status = co_await store_root_backup(store_, root_);
     // The backup of a later version may have failed meanwhile.
-    is_retrying_root_backup_ = !status || version < backed_up_root_->version;
+    is_retrying_root_backup_ = !status || (backed_up_root_ && version < backed_up_root_->version);
   }
 }
 
@@ -313,7 +322,8 @@ Task<> GarbageCollector::run_deletions() {
   while (true) {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
     const TimePoint now = get_current_time();
-    if (get_next_due_time() > now) {
+    const bool is_first_backup_due = !backed_up_root_ && !keeps_store_check_objects_;
+    if (get_next_due_time() > now && !is_first_backup_due) {
       co_await deletion_scheduled_.wait(get_next_due_time());
     } else if (is_paused_ && is_paused_()) {
       co_await sleep_for(kDeletionPollInterval);

@@ -9,7 +9,7 @@
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
 #include "storage/metadata/format_upgrade.h"
-#include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 
 namespace fstore {
 namespace {
@@ -53,17 +53,15 @@ Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& t
 
 // The store may have rolled the root back before `claim`, or have applied `claim` over a later root. Returns once that
 // is ruled out, or the root has another term. A missing object may be a false 404, so no failure ends the node.
-Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root claim,
-                                                  std::function<void()> on_failure) {
+// The result is that of check_root().
+Task<uint64_t> verify_claim(const Replica& replica, Root claim, std::function<void()> on_failure) {
   for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
     uint64_t applied_end_sequence = 0;
     if (const auto snapshot = replica.engine.get_snapshot()) applied_end_sequence = snapshot->point.next_slot.sequence;
-    auto later = co_await restore_outdated_root(replica.store, replica.roots, claim, applied_end_sequence);
-    if (later && !(*later && (*later)->missing_object_error)) co_return std::move(*later);
-    Status status = later.map([](const auto& /*checkpoint*/) {});
-    if (status) status = co_await publish_later_checkpoint(replica.store, replica.roots, claim, **later);
-    if (status) break;
-    replica.errors.report_error("checking that the root is current", status.error());
+    const Result<uint64_t> last_used_id =
+        co_await check_root(replica.store, claim, {&replica.roots, applied_end_sequence});
+    if (last_used_id) co_return *last_used_id;
+    replica.errors.report_error("checking that the root is current", last_used_id.error());
     on_failure();
     co_await backoff.sleep();
     if (const Result<StoredRoot> stored = co_await replica.roots.read_root();
@@ -71,7 +69,7 @@ Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root c
       claim = stored->root;
     }
   }
-  co_return std::nullopt;
+  co_return claim.checkpoint.id;
 }
 
 // Calls `on_stall` unless it is cancelled first. The timeout doubles with each earlier term that has no checkpoint, so
@@ -122,9 +120,9 @@ Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport,
   };
   TaskGroup tasks;
   // A duplicate may have received a later manifest of its original without the log.
-  std::optional<Future<std::optional<LaterCheckpoint>>> verification;
+  std::optional<Future<uint64_t>> verification;
   if (!is_duplicate) verification = tasks.spawn(verify_claim(replica, claimed->root, mark_seal_pending));
-  std::optional<LaterCheckpoint> later;
+  uint64_t last_used_id = 0;
   while (true) {
     TaskGroup stall_detection;
     stall_detection.spawn(detect_stalled_step(claimed->root, mark_seal_pending));
@@ -141,20 +139,17 @@ Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport,
                            term);
     }
     if (applied_slot.sequence > end.free_slot.sequence) continue;
-    // A seal would keep the next candidate from publishing a later checkpoint.
+    // The free slot of an outdated root may have been collected.
     if (verification) {
-      later = co_await *verification;
+      last_used_id = co_await *verification;
       verification.reset();
     }
     if (const Term root_term = replica.roots.get_newest_root()->term; root_term > term) {
       co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
     }
     if (end.free_slot.term == term) {
-      if (later) {
-        claimed =
-            co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed, later->name);
-        FSTORE_CO_RETURN_IF_ERROR(claimed);
-      }
+      claimed = co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed, last_used_id);
+      FSTORE_CO_RETURN_IF_ERROR(claimed);
       replica.roots.begin_own_term(end.free_slot);
       co_return co_await write_position_gap(replica, tailer, {std::move(*claimed), end, predecessor_address});
     }

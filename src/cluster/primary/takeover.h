@@ -21,7 +21,7 @@ struct Leadership {
 // 1. Writing the term into the root stops the old primary from publishing checkpoints and releasing garbage.
 // 2. A seal in the first free slot of each earlier term stops it from committing.
 // 3. A read of the root after the last seal shows that no newer primary can have collected the sealed slots.
-// 4. Before 2, restore_outdated_root() shows that the claim does not continue a root that was rolled back.
+// 4. Before 2, check_root() shows that the claim does not continue a root that was rolled back.
 //
 // Store errors are retried. Fails with kPreconditionFailed if another node updates the root first or takes over.
 // `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed or stalled

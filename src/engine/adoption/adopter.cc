@@ -120,6 +120,8 @@ Task<Result<Catalog>> Adopter::read_full_catalog(const Root& root) {
   if (disk_ != nullptr) disk_->start(root.database_id);
   const TimePoint open_deadline = get_current_time() + kDiskOpenTimeout;
   Result<Catalog> catalog = co_await read_catalog(store_, root);
+  if (is_object_lost(catalog) && !engine_.get_snapshot())
+    catalog.error().message += "; if this lasts, run fstore repair";
   if (!catalog) co_return catalog;
   tiers_.replace_catalog(list_packs(*catalog));
   if (disk_ != nullptr && !engine_.get_snapshot()) co_await disk_->wait_until_opened(open_deadline);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "runtime/base/backoff.h"
-#include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
 #include "storage/object_store/listing.h"
 
 namespace fstore {
@@ -29,7 +29,8 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std
     const Result<StoredRoot> root = co_await roots.read_root();
     if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'",
+                         "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'; if the "
+                         "store has lost that object, run fstore repair",
                          **first_key, kRootKey);
   }
   if (!new_root) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
@@ -58,7 +59,7 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
     Error error = root ? Error() : root.error();
     if (root) {
       errors.set_key_namespace(root->root.key_namespace);
-      const auto result = co_await restore_outdated_root(store, roots, root->root);
+      const auto result = co_await check_root(store, root->root, {.roots = &roots, .is_reader = true});
       if (result) co_return;
       error = result.error();
     } else if (error.code == ErrorCode::kNotFound) {
@@ -66,7 +67,8 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
       if (status) continue;
       error = status.error();
     } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {
-      errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message});
+      errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message +
+                                                 "; if the store has damaged it, run fstore repair"});
     }
     empty_listing_count = 0;
     errors.report_error("opening the database", error);

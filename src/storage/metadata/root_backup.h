@@ -1,6 +1,6 @@
 // A store that ignores If-Match can apply a late update of the root after the objects of that root have been collected.
-// A primary therefore stores a backup of its root before it deletes objects, and each start and takeover checks for
-// that case. A tool stores a backup after it has changed a setting, so that no repair undoes the change.
+// A primary therefore stores a backup of its root at the start of its term, and before it deletes objects that the last
+// backup needs. A tool stores one after it has changed a setting, so that no repair undoes the change.
 #pragma once
 
 #include <optional>
@@ -8,32 +8,39 @@
 #include <string_view>
 #include <utility>
 
-#include "storage/metadata/later_checkpoints.h"
+#include "storage/format/root.h"
+#include "storage/object_store/object_store.h"
 
 namespace fstore {
 
 // A root's term and version.
 using RootBackupName = std::pair<Term, uint64_t>;
 
+// While this object exists, nothing that the newest backup needs has been deleted. A collector that cannot store a
+// backup, as on a full store, deletes it first. It has the name of an outdated backup, so a collector of release 0.4.0,
+// which does not maintain it, deletes it too.
+inline constexpr std::string_view kRootBackupMarkerKey = "history/0000000001/0000000000000000.root";
+
 std::string get_root_backup_key(RootBackupName name);
+// Returns nothing for the marker.
 std::optional<RootBackupName> parse_root_backup_key(std::string_view key);
 
 // `root` is or was stored.
 Task<Status> store_root_backup(ObjectStore& store, const Root& root);
+Task<Status> store_root_backup_marker(ObjectStore& store);
 
-// Returns the backup with the highest name, if that is readable and newer than `root`.
-Task<Result<std::optional<Root>>> find_newer_backup(ObjectStore& store, Root root);
+// A claim raises the term of an outdated root too, but not this one.
+Term get_checkpoint_term(const Root& root);
+bool is_backup_newer(const Root& backup, const Root& root);
+// True only if the name alone proves that.
+bool is_backup_name_newer(RootBackupName name, const Root& root);
 
-// Fails with kCorrupt if the stored root is `root`, and its log or packs have been collected for a later checkpoint.
-Task<Status> check_root_not_outdated(ObjectStore& store, Root root);
+struct RootBackups {
+  std::optional<Root> newer_root;  // The backup with the highest name, if it is newer than the given root.
+  bool precede_deletions = false;  // See kRootBackupMarkerKey.
+};
 
-// Fails if a collector of `root`, whose term may be that of an unverified claim, could delete the packs of a later
-// checkpoint that a takeover needs.
-Task<Status> check_root_permits_collection(ObjectStore& store, const RootTracker& roots, Root root);
-
-// `root` was just read. If a backup is newer, and no primary restores the root meanwhile, the backup replaces it.
-// Without such a backup, this is find_later_checkpoint().
-Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root,
-                                                                   uint64_t applied_end_sequence = 0);
+// Fails if a backup is unreadable, and its name shows that it is newer than `root`.
+Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root);
 
 }  // namespace fstore

@@ -21,18 +21,14 @@ namespace {
 constexpr int kMaxRegressedReadCount = 12;
 // A root is repaired once no read of it has succeeded for this long.
 constexpr Duration kRepairDelay = 1s;
-// Above the number of updates that a damaged root can hide without any object of the next term.
-constexpr uint64_t kRepairVersionStep = 1000;
-
-bool is_root_or_placeholder(std::string_view body) {
-  return decode_object<Root>(body).has_value() || decode_object<CopyClaim>(body).has_value();
-}
 
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
   if (has_error_code(current, ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kCorrupt, "the root of database {:016x} was deleted from the store",
-                      known.database_id);
+    return make_error(
+        ErrorCode::kCorrupt,
+        "the root of database {:016x} was deleted from the store; if the other objects remain, run fstore repair",
+        known.database_id);
   }
   if (!current) return {};
   const bool has_same_primary = current->term == known.term && current->primary_nonce == known.primary_nonce;
@@ -99,6 +95,7 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
     errors_.report_fatal_error(status.error());
     co_return tl::unexpected(status.error());
   }
+  if (known && has_error_code(root, ErrorCode::kCorrupt)) root.error().message += "; if this lasts, run fstore repair";
   FSTORE_CO_RETURN_IF_ERROR(root);
   last_read_time_ = get_current_time();
   StoredRoot stored{std::move(*root), std::move(etag)};
@@ -138,13 +135,6 @@ Task<bool> RootTracker::has_objects_of(const Root& root) {
   co_return manifest.has_value() && manifest->checkpoint == root.checkpoint;
 }
 
-Task<Result<std::optional<Root>>> RootTracker::find_unread_update() {
-  const std::shared_ptr<const Root> known = get_newest_root();
-  Result<std::optional<Root>> backup = co_await find_newer_backup(store_, *known);
-  if (backup && *backup && (*backup)->term < known->term) co_return std::nullopt;  // The takeover has rejected it.
-  co_return backup;
-}
-
 Task<Result<std::string>> RootTracker::put_root(const Root& root, const std::string& expected_etag) {
   co_return co_await store_.put_object({.key = std::string(kRootKey),
                                         .body = share_bytes(encode_object(root)),
@@ -157,48 +147,30 @@ Task<> RootTracker::repair_damaged_roots() {
     co_await sleep_for(kRepairDelay);
     const TimePoint read_time = last_read_time_;
     if (get_current_time() - read_time < kRepairDelay) continue;
-    std::string etag;
-    const Result<Root> root =
-        co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
-    const bool is_corrupt = has_error_code(root, ErrorCode::kCorrupt);
-    if (!is_corrupt && !has_error_code(root, ErrorCode::kUnavailable)) continue;
+    const Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl});
+    if (!has_error_code(root, ErrorCode::kCorrupt) && !has_error_code(root, ErrorCode::kUnavailable)) continue;
     const std::shared_ptr<const Root> known = get_newest_root();
     if (co_await has_objects_of(*known) && co_await is_next_term_empty(known->term) &&
         last_read_time_.load() == read_time) {
-      co_await repair_root(is_corrupt ? std::move(etag) : std::string());
+      co_await rewrite_root();
     }
   }
 }
 
-Task<> RootTracker::repair_root(std::string damaged_etag) {
+Task<> RootTracker::rewrite_root() {
   std::shared_ptr<const StoredRoot> stored;
-  Root root;
   {
     const MutexLock lock(mutex_);
-    if (newest_->term != own_first_slot_.term) co_return;
     stored = last_stored_;
-    // Followers may have seen an update whose outcome this node has not learned.
-    root = last_sent_->version > newest_->version ? *last_sent_ : *newest_;
+    // A pending update replaces the root by itself.
+    if (newest_->term != own_first_slot_.term || std::max(newest_->version, last_sent_version_) != stored->root.version)
+      co_return;
   }
-  if (damaged_etag.empty() || damaged_etag == stored->etag) {
-    // The condition proves that no other node has updated the root. A pending update replaces the root by itself.
-    if (root.version != stored->root.version) co_return;
-    const Result<std::string> etag = co_await put_root(root, stored->etag);
-    if (!etag) co_return errors_.report_error("repairing the root", etag.error());
-    co_return spdlog::error("the root was unreadable; rewrote version {}", root.version);
-  }
-  // Damage in transit may hide an intact update by another node or a tool.
-  if (!co_await is_damage_stored(store_, std::string(kRootKey), is_root_or_placeholder)) co_return;
-  const Result<std::optional<Root>> backup = co_await find_unread_update();
-  if (!backup) co_return errors_.report_error("repairing the root", backup.error());
-  if (*backup) root = **backup;
-  // The damaged object may have been a claim of the next term. This root follows that too, and has no primary.
-  root.term += 2;
-  root.version += kRepairVersionStep;
-  Result<std::string> etag = co_await put_root(root, damaged_etag);
-  if (!etag) co_return errors_.report_error("repairing the root", etag.error());
-  spdlog::error("the root was overwritten with a damaged object; restored it in term {}", root.term);
-  observe_stored_root({std::move(root), std::move(*etag)});
+  // The condition proves that no other node has updated the root.
+  const Result<std::string> etag = co_await put_root(stored->root, stored->etag);
+  if (etag) co_return spdlog::error("the root was unreadable; rewrote version {}", stored->root.version);
+  errors_.report_error("rewriting the unreadable root (if this lasts, stop this node and run fstore repair)",
+                       etag.error());
 }
 
 Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
@@ -209,9 +181,10 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
     co_return;
   }
   if (!co_await is_next_term_empty(first_slot.term)) co_return;
-  const Result<std::optional<Root>> backup = co_await find_unread_update();
-  if (!backup) co_return;
-  if (*backup) observe_root(**backup);
+  // A tool may have changed a setting since the last read.
+  const Result<RootBackups> backups = co_await find_root_backups(store_, *get_newest_root());
+  if (!backups) co_return;
+  if (backups->newer_root) observe_root(*backups->newer_root);
   const std::shared_ptr<const Root> root = get_newest_root();
   if (root->term != first_slot.term) co_return;
   const Result<std::string> etag = co_await put_root(*root, stored_etag);
@@ -232,7 +205,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     if (!sets_window) root.history_window_ms = expected.root.history_window_ms;
     {
       const MutexLock lock(mutex_);
-      last_sent_ = std::make_shared<const Root>(root);
+      last_sent_version_ = root.version;
     }
     Result<std::string> etag = co_await put_root(root, expected.etag);
     if (etag) {

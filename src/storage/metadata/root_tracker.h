@@ -46,7 +46,7 @@ class RootTracker {
   // This node has become the primary of the term of `first_slot`. If a store that fails to enforce If-Match applies a
   // late update of an earlier term, read_root() then restores the newest root.
   void begin_own_term(LogSlot first_slot);
-  // For the primary, throughout its term. Rewrites a root that is damaged, or that the store cannot deliver.
+  // For the primary, throughout its term. Rewrites a damaged or undeliverable root whose ETag has not changed.
   Task<> repair_damaged_roots();
   // Of the last begin_own_term().
   [[nodiscard]] LogSlot get_own_first_slot() const;
@@ -57,11 +57,8 @@ class RootTracker {
   Task<bool> is_next_term_empty(Term term);
   // False if the prefix may hold something else by now.
   Task<bool> has_objects_of(const Root& root);
-  // For the primary. Returns the backup of a root that it has not read, such as one whose setting a tool has changed.
-  Task<Result<std::optional<Root>>> find_unread_update();
   Task<Result<std::string>> put_root(const Root& root, const std::string& expected_etag);
-  // `damaged_etag` is empty if the store has delivered nothing.
-  Task<> repair_root(std::string damaged_etag);
+  Task<> rewrite_root();
   Task<> restore_root(Term stored_term, std::string stored_etag);
 
   ObjectStore& store_;
@@ -69,7 +66,7 @@ class RootTracker {
   mutable Mutex mutex_;
   std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const StoredRoot> last_stored_ ABSL_GUARDED_BY(mutex_);  // The newest one with a known ETag.
-  std::shared_ptr<const Root> last_sent_ ABSL_GUARDED_BY(mutex_);          // By replace_root().
+  uint64_t last_sent_version_ ABSL_GUARDED_BY(mutex_) = 0;                 // By replace_root().
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   TimePoint ages_time_ ABSL_GUARDED_BY(mutex_);  // When the ages of `newest_` were first seen.
   std::atomic<TimePoint> last_read_time_ = kDistantPast;

@@ -98,7 +98,7 @@ Task<Status> create_object(ObjectStore& store, std::string key, SharedBytes body
                          "object '{}' belongs to database {:016x}, which has replaced this one", key,
                          root->database_id);
   }
-  // A successor that publishes this checkpoint stores an empty page list.
+  // A successor of release 0.4.0 that publishes this checkpoint stores an empty page list.
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   if (name && name->term < root->term && key == get_page_list_key(*name)) co_return Status();
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, body}));

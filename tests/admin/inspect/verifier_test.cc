@@ -57,7 +57,7 @@ class VerifierTest : public ClusterFixture {
     // Nothing uses the content of the first two, and damaged lease timers or backups of the root are ignored.
     std::erase_if(keys, [](const std::string& key) {
       return key.starts_with(kChallengeKeyPrefix) || parse_import_marker_key(key) || key == "leases" ||
-             parse_root_backup_key(key);
+             parse_root_backup_key(key) || key == kRootBackupMarkerKey;
     });
     return keys;
   }

@@ -41,7 +41,8 @@ TEST_F(GarbageCollectorTest, DeletesOldLogManifestsAndPacksOnlyAfterRetention) {
   }
   wait_for_collection();
   for (const std::string& key : old_keys) {
-    if (key != kRootKey && key != kNodesKey && key != kNodesBackupKey) EXPECT_THAT(list_keys(key), IsEmpty());
+    if (key != kRootKey && key != kNodesKey && key != kNodesBackupKey && key != kRootBackupMarkerKey)
+      EXPECT_THAT(list_keys(key), IsEmpty());
   }
   EXPECT_THAT(list_keys("log/"), IsEmpty());
   expect_cold_start_reads_table("t", scan_table(0, "t"));

@@ -120,7 +120,7 @@ TEST_F(HistoryTest, RemovingTheWindowReleasesEverythingWithoutWrites) {
   EXPECT_EQ(count_stored_bytes("packs/"), 0);
   EXPECT_EQ(count_stored_bytes("log/"), kEnvelopeBytes);
   run_for(kRetention);  // The previous backup of the root was needed until the deletions began.
-  EXPECT_THAT(list_keys(kHistoryKeyPrefix), testing::ElementsAre(testing::EndsWith(".root")));
+  EXPECT_THAT(list_keys(kHistoryKeyPrefix), testing::ElementsAre(kRootBackupMarkerKey, testing::EndsWith(".root")));
 }
 
 TEST_F(HistoryTest, DeposedPrimaryWithoutAHistoryDeletesNoneOfItsSuccessors) {

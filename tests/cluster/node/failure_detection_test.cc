@@ -177,7 +177,7 @@ TEST_F(FailureDetectionTest, ObjectsOfKeepaliveCutsAreCollected) {
   run_for(2 * kRetention);
   for (const std::string& key : old_keys) {
     const bool is_seal = parse_log_key(key) && count_stored_bytes(key) == kEnvelopeBytes;
-    if (key != kRootKey && key != kNodesKey && key != kNodesBackupKey && !is_seal)
+    if (key != kRootKey && key != kNodesKey && key != kNodesBackupKey && key != kRootBackupMarkerKey && !is_seal)
       EXPECT_THAT(list_keys(key), testing::IsEmpty());
   }
 }

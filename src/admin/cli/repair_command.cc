@@ -1,0 +1,189 @@
+#include "admin/cli/repair_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+#include <thread>
+
+#include "admin/cli/client_options.h"
+#include "admin/cli/options.h"
+#include "admin/repair/repair_plan.h"
+#include "admin/status/cluster_prober.h"
+#include "storage/metadata/stored_nodes.h"
+#include "storage/object_store/s3_client.h"
+
+namespace fstore {
+namespace {
+
+constexpr int kRepairNeededExitCode = 3;
+// A primary that this process cannot reach shows itself by changing the store between two diagnoses.
+constexpr Duration kObservationTime = 1s;
+constexpr size_t kMaxPrintedPackCount = 10;
+
+struct RepairOptions {
+  S3Options store;
+  client::ClientOptions client;
+  std::vector<std::string> node_addresses;
+  Duration timeout = 10s;
+  bool applies_plan = false;
+  bool accepts_data_loss = false;
+};
+
+std::string format_plan(const repair::RepairPlan& plan) {
+  const repair::RecoverableState& state = plan.state;
+  std::string text;
+  for (const std::string& problem : plan.problems) text += fmt::format("problem: {}\n", problem);
+  if (plan.problems.empty()) {
+    text += fmt::format("nothing to repair: nodes can start at position {}\n", state.log.end_position);
+  } else {
+    text +=
+        fmt::format("plan: continue from checkpoint {} and the {} log segments after it, which end at position {}\n",
+                    state.catalog.checkpoint.id, state.log.segment_slots.size(), state.log.end_position);
+    if (plan.truncates_log()) {
+      text += fmt::format(
+          "plan: copy those segments to term {}, and skip the later positions, whose tokens get DIVERGED\n", plan.term);
+    }
+    text += fmt::format(
+        "plan: store that catalog as checkpoint {}, and a root of term {} with its backup; delete nothing\n",
+        plan.checkpoint_id, plan.term);
+    if (plan.truncates_log()) {
+      text += fmt::format("loss: any write after position {}, because {}; later segments hold {} writes\n",
+                          state.log.end_position, state.log.damage, state.log.later_record_count);
+    }
+    if (plan.abandons_packs) text += "loss: the packs of other checkpoints, which may have rows of the missing packs\n";
+    if (!plan.may_lose_data()) text += "loss: none\n";
+  }
+  for (size_t index = 0; index < std::min(state.missing_packs.size(), kMaxPrintedPackCount); ++index) {
+    text += fmt::format("missing pack {} of {}: '{}'\n", index + 1, state.missing_packs.size(),
+                        get_pack_key(state.missing_packs[index]));
+  }
+  if (!state.missing_packs.empty())
+    text += "the rows of missing packs stay unreadable; fstore inspect --verify names their tables\n";
+  return plan.newest_root.key_namespace.qualify_keys_in_text(std::move(text));
+}
+
+class RepairCommand {
+ public:
+  RepairCommand(const RepairOptions& options, TaskRunner& runner, ObjectStore& store)
+      : options_(options), runner_(runner), store_(store) {}
+
+  // Returns the exit status.
+  Result<int> run() {
+    FSTORE_RETURN_IF_ERROR(check_nodes(nullptr));
+    Result<repair::RepairPlan> plan = runner_.run_task(repair::plan_repair(store_));
+    FSTORE_RETURN_IF_ERROR(plan);
+    FSTORE_RETURN_IF_ERROR(check_nodes(&*plan));
+    fmt::print("{}", format_plan(*plan));
+    std::ignore = std::fflush(stdout);
+    if (plan->problems.empty()) return EXIT_SUCCESS;
+    if (!options_.applies_plan || (plan->may_lose_data() && !options_.accepts_data_loss)) {
+      fmt::print("nothing was changed; to carry out this plan, pass --apply{}\n",
+                 plan->may_lose_data() ? " --accept-data-loss" : "");
+      return kRepairNeededExitCode;
+    }
+    FSTORE_RETURN_IF_ERROR(check_plan_is_stable(*plan));
+    std::random_device random;
+    const uint64_t random_bits = std::uniform_int_distribution<uint64_t>()(random);
+    FSTORE_RETURN_IF_ERROR(runner_.run_task(repair::apply_repair(store_, std::move(*plan), random_bits)));
+    fmt::print("repaired; start the nodes\n");
+    return EXIT_SUCCESS;
+  }
+
+ private:
+  // Fails if a primary answers, or a node that has writes which `plan` discards. Without a plan, it needs the root.
+  Status check_nodes(const repair::RepairPlan* plan) {
+    std::vector<std::string> addresses = options_.node_addresses;
+    if (plan != nullptr) {
+      addresses.push_back(plan->newest_root.primary_address);
+      const StoredNodes stored = runner_.run_task(read_stored_nodes(store_)).value_or(StoredNodes());
+      for (const StoredNodes::Entry& entry : stored.entries) addresses.push_back(entry.address);
+    }
+    Result<client::Connector> connector = client::Connector::create(options_.client);
+    FSTORE_RETURN_IF_ERROR(connector);
+    const monitoring::ClusterSample sample =
+        monitoring::ClusterProber(runner_, store_, std::move(*connector), addresses, options_.timeout).take_sample();
+    if (plan == nullptr && !sample.root) return {};
+    const uint64_t id =
+        plan != nullptr ? plan->newest_root.get_public_id(store_.get_location()) : sample.root->database_id;
+    for (const auto& [address, node] : sample.nodes) {
+      if (has_error_code(node.info, ErrorCode::kPermissionDenied)) {
+        return make_error(ErrorCode::kPermissionDenied, "{} may be a running primary: {}", address,
+                          node.info.error().message);
+      }
+      if (node.get_text("database_id") != fmt::format("{:016x}", id)) continue;
+      if (node.get_text("role") == "primary") {
+        return make_error(ErrorCode::kPreconditionFailed, "the primary {} is running; stop it before a repair",
+                          address);
+      }
+      const int64_t position = node.get_number("applied_position").value_or(0);
+      if (plan != nullptr && plan->truncates_log() && std::cmp_greater(position, plan->state.log.end_position)) {
+        return make_error(
+            ErrorCode::kPreconditionFailed,
+            "the store's log ends at position {}, but {} has applied position {}; send it PROMOTE to keep "
+            "those writes, or stop it to discard them",
+            plan->state.log.end_position, address, position);
+      }
+    }
+    return {};
+  }
+
+  // A second diagnosis also keeps a transient error from being taken for a lost object.
+  Status check_plan_is_stable(const repair::RepairPlan& plan) {
+    std::this_thread::sleep_for(kObservationTime);
+    const Result<repair::RepairPlan> second = runner_.run_task(repair::plan_repair(store_));
+    FSTORE_RETURN_IF_ERROR(second);
+    const auto summarize = [](const repair::RepairPlan& other) {
+      return std::tuple(other.problems.size(), other.root_state, other.root_etag, other.term, other.checkpoint_id,
+                        other.unused_sequence, other.state.catalog.checkpoint, other.state.log.end_slot,
+                        other.may_lose_data());
+    };
+    if (summarize(*second) == summarize(plan)) return {};
+    return make_error(
+        ErrorCode::kPreconditionFailed,
+        "the store changed during the diagnosis, so nothing was repaired; stop all promotable nodes, and run it again");
+  }
+
+  const RepairOptions& options_;
+  TaskRunner& runner_;
+  ObjectStore& store_;
+};
+
+int run_repair(RepairOptions options) {
+  options.store.request_timeout = options.timeout;
+  TaskRunner runner("repair");
+  const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
+  const Result<int> exit_code =
+      store.and_then([&](const auto& opened) { return RepairCommand(options, runner, *opened).run(); });
+  if (exit_code) return *exit_code;
+  spdlog::error(
+      "{}", (store ? (*store)->get_key_namespace() : KeyNamespace()).qualify_keys_in_text(exit_code.error().message));
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+
+void add_repair_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<RepairOptions>();
+  CLI::App& command = *app.add_subcommand("repair", "Diagnose and repair a database on which no primary can start");
+  add_store_option(command, options->store.url);
+  CLI::Option* apply =
+      command.add_flag("--apply", options->applies_plan, "Carry out the plan instead of only printing it");
+  command
+      .add_flag("--accept-data-loss", options->accepts_data_loss,
+                "Also carry out a plan that can discard acknowledged writes")
+      ->needs(apply);
+  command.add_option("--node", options->node_addresses, "Nodes to ask even if the store does not list them")
+      ->type_name("HOST:PORT")
+      ->delimiter(',');
+  add_duration_option(command, "--timeout", options->timeout, "Time to wait for the store and for each node", 10ms);
+  add_client_options(command, options->client);
+  command.footer(R"(Examples:
+  fstore repair --store http://127.0.0.1:7400/fstore
+  fstore repair --store http://127.0.0.1:7400/fstore --apply
+
+It refuses while a primary runs, deletes nothing, and can be interrupted and repeated.
+The exit status is 0 if nodes can start, 3 if a repair is needed but was not applied, and 1 after an error.)");
+  command.callback([options, &exit_code] { exit_code = run_repair(*options); });
+}
+
+}  // namespace fstore

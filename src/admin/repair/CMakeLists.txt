@@ -1,0 +1,1 @@
+fstore_add_library(repair fstore_inspect)

@@ -1,0 +1,220 @@
+#include "admin/repair/repair_plan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/metadata/root_backup.h"
+#include "storage/metadata/root_check.h"
+
+namespace fstore::repair {
+namespace {
+
+// A lost root may have been a claim of the next term, and running followers may know versions above every backup's.
+constexpr Term kTermStep = 2;
+constexpr uint64_t kVersionStep = 1'000'000;
+// No node has the preceding id, so each one reads the full catalog.
+constexpr uint64_t kCheckpointIdStep = 2;
+// After this many incomplete states, only the checkpoints of stored roots are compared.
+constexpr int kMaxComparedStateCount = 4;
+
+// Returns the root that has published the manifest `name`, or would have, if the manifests before it are readable.
+std::optional<Root> rebuild_root(const StoreInventory& inventory, CheckpointName name) {
+  Root root = inventory.roots.front();
+  root.checkpoint_terms.clear();
+  std::optional<FullCatalog> full_catalog;
+  for (; name.id > 0; --name.id) {
+    root.checkpoint_terms.insert(root.checkpoint_terms.begin(), name.term);
+    if (full_catalog && full_catalog->checkpoint_id == name.id) break;
+    const auto manifest = inventory.manifests.find({name.id, name.term});
+    const bool is_readable = manifest != inventory.manifests.end() && manifest->second;
+    if (is_readable && root.checkpoint_terms.size() == 1) root.checkpoint = manifest->second->checkpoint;
+    if (is_readable && !full_catalog && manifest->second->completed_catalog.shard_count > 0) {
+      full_catalog = manifest->second->completed_catalog;
+    }
+    const auto known = std::ranges::find_if(inventory.roots, [&](const Root& other) {
+      return other.retains_checkpoint(name.id) && other.get_checkpoint_name(name.id) == name &&
+             other.catalog_checkpoint_id <= name.id;
+    });
+    if (known != inventory.roots.end() && !full_catalog)
+      full_catalog = {known->catalog_checkpoint_id, known->catalog_shard_count};
+    if (full_catalog && full_catalog->checkpoint_id == name.id) break;
+    if (!is_readable) return std::nullopt;
+    if (known != inventory.roots.end() && known->retains_checkpoint(name.id - 1)) {
+      name.term = known->get_checkpoint_name(name.id - 1).term;
+    } else if (!inventory.manifests.contains({name.id - 1, name.term}) && name.id > 1) {
+      // Several terms may have written the preceding id. Only a root of this term shows which one was published.
+      const auto claim = std::ranges::find_if(inventory.roots, [&](const Root& other) {
+        return other.term == name.term && other.retains_checkpoint(name.id - 1);
+      });
+      if (claim == inventory.roots.end()) return std::nullopt;
+      name.term = claim->get_checkpoint_name(name.id - 1).term;
+    }
+  }
+  root.catalog_checkpoint_id = full_catalog.value_or(FullCatalog()).checkpoint_id;
+  root.catalog_shard_count = full_catalog.value_or(FullCatalog()).shard_count;
+  return root.is_valid() ? std::optional(root) : std::nullopt;
+}
+
+// False for a manifest that an unfinished copy, the original of a duplicate, or a discarded part of the log has left.
+bool is_manifest_relevant(const Root& root, std::string_view location, CheckpointName name,
+                          const std::optional<ManifestSummary>& summary) {
+  if (root.retains_checkpoint(name.id) && root.get_checkpoint_name(name.id) == name) return true;
+  if (root.is_duplicate_at(location) || name.term < get_first_term(root)) return false;
+  return !summary || !is_from_original(root, summary->checkpoint.point);
+}
+
+// Returns a root for each checkpoint that may be readable, newest first.
+std::vector<Root> list_candidates(const StoreInventory& inventory) {
+  std::vector<Root> candidates = inventory.roots;
+  const Root& newest = inventory.roots.front();
+  for (const KeptCheckpoint& kept : newest.history.checkpoints) candidates.push_back(newest.rewind_to(kept));
+  if (newest.origins.empty()) candidates.push_back(newest.rewind_to({.term_starts = {CheckpointName()}}));
+  for (const auto& [name, summary] : inventory.manifests) {
+    if (!summary) continue;
+    if (std::optional<Root> root = rebuild_root(inventory, {name.second, name.first}))
+      candidates.push_back(std::move(*root));
+  }
+  for (Root& root : candidates) root.origins = newest.origins;
+  const auto get_name = [](const Root& root) {
+    return std::tuple(root.checkpoint.id, get_checkpoint_term(root), root.catalog_checkpoint_id);
+  };
+  std::ranges::sort(candidates, std::greater(), get_name);
+  candidates.erase(std::ranges::unique(candidates, {}, get_name).begin(), candidates.end());
+  return candidates;
+}
+
+// Returns why `log`, which follows `checkpoint`, may lack its end, or an empty string.
+std::string find_evidence_of_later_writes(const StoreInventory& inventory, const Checkpoint& checkpoint,
+                                          const LogPrefix& log) {
+  Checkpoint last = checkpoint;
+  const auto note_checkpoint = [&](const Checkpoint& other) {
+    if (other.point.next_slot.sequence > last.point.next_slot.sequence) last = other;
+  };
+  std::string unreadable_key = inventory.unreadable_backup_key;
+  const bool is_uncollected = inventory.has_backup_marker && checkpoint.id >= inventory.roots.front().checkpoint.id;
+  for (const Root& root : inventory.roots) note_checkpoint(root.checkpoint);
+  for (const auto& [name, summary] : inventory.manifests) {
+    if (summary) note_checkpoint(summary->checkpoint);
+  }
+  if (last.point.next_slot.sequence > log.end_slot.sequence) {
+    return fmt::format("'{}' is missing, although checkpoint {} at position {} includes it", get_log_key(log.end_slot),
+                       last.id, last.point.position);
+  }
+  if (!inventory.manifests.empty() && !is_uncollected) {
+    const auto& [name, summary] = *inventory.manifests.rbegin();
+    if (!summary && name.first > inventory.roots.front().checkpoint.id)
+      unreadable_key = get_manifest_key({name.second, name.first});
+  }
+  if (unreadable_key.empty()) return {};
+  return fmt::format("'{}' is unreadable, and only it would show whether the end of the log has been deleted",
+                     unreadable_key);
+}
+
+// The inner error is that of the catalog.
+Task<Result<Result<RecoverableState>>> read_state(ObjectStore& store, const StoreInventory& inventory,
+                                                  SurvivingLog& log, const Root& root) {
+  using Outcome = Result<Result<RecoverableState>>;
+  Result<Result<Catalog>> catalog = co_await try_read_catalog(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  if (!*catalog) co_return Outcome(tl::in_place, tl::unexpected(catalog->error()));
+  Result<LogPrefix> prefix = co_await log.read_prefix(root);
+  FSTORE_CO_RETURN_IF_ERROR(prefix);
+  RecoverableState state{std::move(**catalog), std::move(*prefix)};
+  state.catalog.checkpoint = root.checkpoint;
+  if (state.log.damage.empty()) state.log.damage = find_evidence_of_later_writes(inventory, root.checkpoint, state.log);
+  for (const auto& [pack, usage] : state.catalog.packs) {
+    if (!inventory.packs.contains(pack)) state.missing_packs.push_back(pack);
+  }
+  co_return Outcome(tl::in_place, std::move(state));
+}
+
+// Adds to `plan` what keeps nodes from starting. If nothing does, it sets the state of the stored root.
+Task<Status> find_problems(ObjectStore& store, const StoreInventory& inventory, SurvivingLog& log, RepairPlan& plan) {
+  switch (inventory.root_state) {
+    case RootState::kIntact:
+      break;
+    case RootState::kDamaged:
+      plan.problems.emplace_back("the root is damaged");
+      co_return Status();
+    case RootState::kUndeliverable:
+      plan.problems.emplace_back("the store does not deliver the root");
+      co_return Status();
+    case RootState::kMissing:
+      plan.problems.emplace_back("the root is missing");
+      co_return Status();
+  }
+  const Root& root = *inventory.stored_root;
+  if (const Result<uint64_t> check = co_await check_root(store, root); !check) {
+    const std::string& message = check.error().message;
+    plan.problems.push_back(
+        message.substr(0, message.ends_with("fstore repair") ? message.rfind(';') : message.size()));
+    co_return Status();
+  }
+  Result<Result<RecoverableState>> state = co_await read_state(store, inventory, log, root);
+  FSTORE_CO_RETURN_IF_ERROR(state);
+  if (!*state) {
+    plan.problems.push_back(
+        fmt::format("the catalog of checkpoint {} is unreadable: {}", root.checkpoint.id, state->error().message));
+    co_return Status();
+  }
+  plan.state = std::move(**state);
+  if (plan.truncates_log()) plan.problems.push_back(plan.state.log.damage);
+  co_return Status();
+}
+
+Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, SurvivingLog& log, RepairPlan& plan) {
+  const auto get_rank = [](const RecoverableState& state) {
+    return std::tuple(state.log.end_position, -std::ssize(state.missing_packs), state.log.damage.empty());
+  };
+  int compared_count = 0;
+  for (const Root& root : list_candidates(inventory)) {
+    if (compared_count >= kMaxComparedStateCount &&
+        std::ranges::count(inventory.roots, root.checkpoint, &Root::checkpoint) == 0)
+      continue;
+    Result<Result<RecoverableState>> outcome = co_await read_state(store, inventory, log, root);
+    FSTORE_CO_RETURN_IF_ERROR(outcome);
+    if (!*outcome) continue;
+    RecoverableState& state = **outcome;
+    if (compared_count++ == 0 || get_rank(state) > get_rank(plan.state)) std::swap(plan.state, state);
+    if (compared_count > 1 && !std::ranges::includes(state.missing_packs, plan.state.missing_packs))
+      plan.abandons_packs = true;
+    if (!plan.truncates_log() && plan.state.missing_packs.empty()) break;
+  }
+  if (plan.state.missing_packs.empty()) plan.abandons_packs = false;
+  // The next primary would delete all packs of a database that is reset to its empty start.
+  if (compared_count > 0 && (plan.state.log.end_position > 0 || inventory.packs.empty())) co_return Status();
+  co_return make_error(ErrorCode::kCorrupt,
+                       "{}; no checkpoint is usable: put the objects back, or use a copy of the database",
+                       plan.problems.front());
+}
+
+}  // namespace
+
+Task<Result<RepairPlan>> plan_repair(ObjectStore& store) {
+  Result<StoreInventory> inventory = co_await read_inventory(store);
+  FSTORE_CO_RETURN_IF_ERROR(inventory);
+  RepairPlan plan{
+      .root_state = inventory->root_state, .root_etag = inventory->root_etag, .newest_root = inventory->roots.front()};
+  std::erase_if(inventory->manifests, [&](const auto& entry) {
+    // The newest backup may be that of an interrupted repair, whose origin is not in effect yet.
+    const Root& root = inventory->stored_root ? *inventory->stored_root : plan.newest_root;
+    return !is_manifest_relevant(root, store.get_location(), {entry.first.second, entry.first.first}, entry.second);
+  });
+  SurvivingLog log(store);
+  FSTORE_CO_RETURN_IF_ERROR(co_await find_problems(store, *inventory, log, plan));
+  if (plan.problems.empty()) co_return plan;
+  FSTORE_CO_RETURN_IF_ERROR(co_await choose_state(store, *inventory, log, plan));
+
+  plan.term = std::max(inventory->max_term, log.get_upper_bound().term) + kTermStep;
+  plan.version = inventory->max_version + kVersionStep;
+  plan.checkpoint_id = inventory->max_checkpoint_id + kCheckpointIdStep;
+  uint64_t sequence = log.get_upper_bound().sequence;
+  for (const Root& root : inventory->roots) sequence = std::max(sequence, root.get_log_floor());
+  for (const auto& [name, summary] : inventory->manifests) {
+    if (summary) sequence = std::max(sequence, summary->checkpoint.point.next_slot.sequence);
+  }
+  plan.unused_sequence = sequence + kMaxSegmentsInFlight + 1;
+  co_return plan;
+}
+
+}  // namespace fstore::repair

@@ -1,0 +1,89 @@
+#include "admin/repair/surviving_log.h"
+
+#include "admin/repair/store_inventory.h"
+#include "storage/metadata/log_slots.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::repair {
+
+Task<Status> SurvivingLog::load_segment(LogSlot slot) {
+  Entry& entry = entries_.at(slot);
+  const auto summarize = [&](const SharedBytes& bytes) {
+    return decode_segment(bytes).map([&](const Segment& segment) {
+      entry.header = segment.header;
+      entry.record_count = segment.records.size();
+    });
+  };
+  const Result<Status> status = co_await check_stored_object(store_, get_log_key(slot), summarize);
+  FSTORE_CO_RETURN_IF_ERROR(status);
+  entry.status = *status;
+  co_return Status();
+}
+
+Task<Status> SurvivingLog::load_entries(LogSlot first_slot) {
+  if (first_loaded_slot_ && *first_loaded_slot_ <= first_slot) co_return Status();
+  first_loaded_slot_ = first_slot;
+  std::string preceding_key = get_log_key({first_slot.term, std::max<uint64_t>(first_slot.sequence, 1) - 1});
+  if (first_slot.sequence == 0) preceding_key.resize(preceding_key.rfind('/') + 1);
+  const auto objects = co_await list_objects_after(store_, "log/", preceding_key);
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  std::vector<LogSlot> slots;
+  for (const ObjectSummary& object : *objects) {
+    const std::optional<LogSlot> slot = parse_log_key(object.key);
+    const bool is_seal = object.size == kEnvelopeBytes;
+    if (slot && entries_.try_emplace(*slot, Entry{is_seal}).second && !is_seal) slots.push_back(*slot);
+  }
+  co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,
+                                               [&](size_t index) { return load_segment(slots[index]); });
+}
+
+Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
+  LogPrefix prefix{.end_slot = root.checkpoint.point.next_slot, .end_position = root.checkpoint.point.position};
+  LogSlot& slot = prefix.end_slot;
+  FSTORE_CO_RETURN_IF_ERROR(co_await load_entries(slot));
+  while (true) {
+    const auto found = entries_.find(slot);
+    // An object of the next term shows that a seal was lost or overwritten.
+    if ((found != entries_.end() && found->second.is_seal) || entries_.contains({slot.term + 1, slot.sequence})) {
+      ++slot.term;
+      continue;
+    }
+    if (found == entries_.end()) break;
+    const Entry& entry = found->second;
+    const Status status = entry.status.and_then(
+        [&] { return inspect::check_segment_header(entry.header, root, slot, prefix.end_position); });
+    if (!status) {
+      prefix.damage = fmt::format("'{}' is unreadable: {}", get_log_key(slot), status.error().message);
+      break;
+    }
+    prefix.segment_slots.push_back(slot);
+    prefix.end_position = entry.header.previous_position + entry.record_count;
+    ++slot.sequence;
+  }
+  for (auto later = entries_.upper_bound(slot); later != entries_.end(); ++later) {
+    const auto& [later_slot, entry] = *later;
+    prefix.later_record_count += entry.record_count;
+    // An unreadable segment might have shown that `slot` was committed.
+    if (prefix.damage.empty() &&
+        proves_slot_written(slot, later_slot, entry.is_seal || !entry.status ? 0 : entry.header.in_flight_count)) {
+      prefix.damage =
+          fmt::format("'{}' is missing, although '{}' follows it", get_log_key(slot), get_log_key(later_slot));
+    }
+  }
+  co_return prefix;
+}
+
+LogSlot SurvivingLog::get_upper_bound() const {
+  LogSlot bound;
+  for (const auto& [slot, entry] : entries_) bound = {slot.term, std::max(bound.sequence, slot.sequence)};
+  return bound;
+}
+
+Task<Status> copy_segment(ObjectStore& store, LogSlot source, LogSlot destination) {
+  Result<Segment> segment = co_await inspect::read_log_slot(store, source);
+  FSTORE_CO_RETURN_IF_ERROR(segment);
+  segment->header.slot = destination;
+  co_return co_await create_object(store, get_log_key(destination), share_bytes(encode_object(*segment)));
+}
+
+}  // namespace fstore::repair

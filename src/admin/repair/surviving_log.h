@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admin/inspect/store_access.h"
+
+namespace fstore::repair {
+
+// The readable segments that directly follow a checkpoint.
+struct LogPrefix {
+  std::vector<LogSlot> segment_slots;
+  LogSlot end_slot;
+  Position end_position = 0;
+  std::string damage;               // If not empty, why the log may have continued at `end_slot`.
+  uint64_t later_record_count = 0;  // In the readable segments after `end_slot`.
+};
+
+// The stored log of a database without a primary. It reads each segment once, and keeps only a summary.
+class SurvivingLog {
+ public:
+  explicit SurvivingLog(ObjectStore& store) : store_(store) {}
+
+  Task<Result<LogPrefix>> read_prefix(const Root& root);
+  // At or above the term and the sequence of every object after the checkpoints passed so far.
+  [[nodiscard]] LogSlot get_upper_bound() const;
+
+ private:
+  struct Entry {
+    bool is_seal = false;
+    Status status;
+    SegmentHeader header;
+    uint64_t record_count = 0;
+  };
+
+  Task<Status> load_entries(LogSlot first_slot);
+  Task<Status> load_segment(LogSlot slot);
+
+  ObjectStore& store_;
+  std::optional<LogSlot> first_loaded_slot_;
+  std::map<LogSlot, Entry> entries_;
+};
+
+// Writes the records of the segment in `source` to `destination`.
+Task<Status> copy_segment(ObjectStore& store, LogSlot source, LogSlot destination);
+
+}  // namespace fstore::repair

@@ -1,0 +1,253 @@
+#include "storage/metadata/root_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/object_keys.h"
+#include "storage/metadata/root_backup.h"
+#include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
+
+namespace fstore {
+namespace {
+
+// A running primary restores its own root, which is newer than any backup, within this time.
+constexpr Duration kRestoreDelay = 3s;
+constexpr Duration kRootPollInterval = 200ms;
+
+tl::unexpected<Error> make_refusal(const Root& root, std::string_view evidence) {
+  return make_error(ErrorCode::kCorrupt,
+                    "the root names checkpoint {} at position {}, but {}: the store has rolled the root back or lost "
+                    "an object; put it back, or run fstore repair",
+                    root.checkpoint.id, root.checkpoint.point.position, evidence);
+}
+
+Task<Status> check_objects_exist(ObjectStore& store, const Root& root, std::vector<std::string> keys,
+                                 std::string later_key) {
+  const Result<std::optional<std::string>> missing_key = co_await find_missing_key(store, std::move(keys));
+  FSTORE_CO_RETURN_IF_ERROR(missing_key);
+  if (!*missing_key) co_return Status();
+  co_return make_refusal(root, fmt::format("'{}' is newer and '{}' is missing", later_key, **missing_key));
+}
+
+struct LastManifest {
+  CheckpointName name;   // Has the highest id. The term is 0 if no manifest follows the root's checkpoint.
+  bool is_next = false;  // Its predecessor is the root's checkpoint.
+};
+
+Task<Result<LastManifest>> find_last_manifest(ObjectStore& store, Root root) {
+  const Term term = std::max(get_checkpoint_term(root), get_first_term(root));
+  const auto objects = co_await list_objects_after(store, "checkpoints/", get_manifest_key({term, root.checkpoint.id}));
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  CheckpointName last{0, root.checkpoint.id};
+  bool is_next = true;
+  for (const ObjectSummary& object : *objects) {
+    const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
+    if (!name || name->term < term || object.key != get_manifest_key(*name)) continue;
+    is_next = is_next && name->id == root.checkpoint.id + 1;
+    if (name->id > root.checkpoint.id && std::pair(name->id, name->term) > std::pair(last.id, last.term)) last = *name;
+  }
+  co_return LastManifest{last, is_next};
+}
+
+// Returns the first slot from `slot` on, and before `end`, that no listed segment fills.
+Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
+  ListRequest request{.prefix = "log/", .priority = Priority::kControl};
+  if (slot.sequence > 0) request.start_after = get_log_key({slot.term, slot.sequence - 1});
+  const auto advance_slot = [&](const ObjectSummary& object) {
+    const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
+    // A running primary's log can grow faster than it is listed.
+    if (listed_slot >= end) return false;
+    if (listed_slot >= slot && listed_slot->sequence == slot.sequence) {
+      slot = object.size == kEnvelopeBytes ? LogSlot{listed_slot->term + 1, slot.sequence}
+                                           : LogSlot{listed_slot->term, slot.sequence + 1};
+    }
+    return slot.sequence < end.sequence;
+  };
+  if (slot.sequence < end.sequence) FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, request, advance_slot));
+  co_return slot.sequence < end.sequence ? std::optional(slot) : std::nullopt;
+}
+
+// The manifest `last` follows the checkpoint of `root`. Either it was never published, or `root` is outdated.
+// `is_uncollected` means that no collector has deleted an object of `root`.
+Task<Status> check_later_manifest(ObjectStore& store, const Root& root, LastManifest last, bool is_uncollected,
+                                  RootCheckOptions options) {
+  const std::string key = get_manifest_key(last.name);
+  const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
+  if (!manifest && is_uncollected) co_return Status();
+  if (!manifest) {
+    Error error =
+        make_refusal(root, fmt::format("the newer '{}' is unreadable ({})", key, manifest.error().message)).value();
+    if (!is_object_lost(manifest)) error.code = manifest.error().code;
+    co_return tl::unexpected(std::move(error));
+  }
+  const LogPoint& point = manifest->checkpoint.point;
+  if (is_from_original(root, point)) co_return Status();
+
+  // A checkpoint includes only committed segments.
+  const Result<std::optional<LogSlot>> slot = co_await find_unlisted_slot(
+      store, {root.checkpoint.point.next_slot.term, std::max(root.get_log_floor(), options.applied_end_sequence)},
+      point.next_slot);
+  FSTORE_CO_RETURN_IF_ERROR(slot);
+  std::vector<std::string> keys;
+  if (*slot) keys.push_back(get_log_key(**slot));
+  // The next primary would delete the manifest's packs, which may have the only copy of the rows of a missing pack.
+  const auto is_released = [](const PackUsage& usage) { return usage.live_bytes == 0; };
+  if (last.is_next && !options.is_reader && !(is_uncollected && std::ranges::all_of(manifest->packs, is_released))) {
+    for (const PackUsage& usage : manifest->packs) {
+      if (is_released(usage)) keys.push_back(get_pack_key(usage.pack));
+    }
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_objects_exist(store, root, std::move(keys), key));
+  if (last.is_next || is_uncollected) co_return Status();
+  co_return make_refusal(root, fmt::format("'{}' is newer, and objects may have been deleted without a backup", key));
+}
+
+// Succeeds as soon as the stored root no longer has `stored_checkpoint`, which is usual while a primary runs.
+Task<Status> await_check_or_next_checkpoint(ObjectStore& store, Task<Status> check, Checkpoint stored_checkpoint) {
+  TaskGroup tasks;
+  Future<Status> pending = tasks.spawn(std::move(check));
+  while (true) {
+    co_await pending.wait_until_ready(get_current_time() + kRootPollInterval);
+    const std::optional<Status> status = pending.is_ready() ? std::optional(pending.take_value()) : std::nullopt;
+    if (status && *status) co_return Status();
+    const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
+    FSTORE_CO_RETURN_IF_ERROR(stored);
+    if (stored->checkpoint != stored_checkpoint) co_return Status();
+    if (status) co_return *status;
+  }
+}
+
+// An S3 tool that copies a running database can include a later backup without its objects.
+Task<Status> check_backup_complete(ObjectStore& store, const Root& root, const RootBackups& backups) {
+  const Root& backup = *backups.newer_root;
+  const std::string key = get_root_backup_key({backup.term, backup.version});
+  const Result<Catalog> catalog = co_await read_catalog(store, backup);
+  if (is_object_lost(catalog)) {
+    co_return make_refusal(root, fmt::format("the newer '{}' is incomplete ({})", key, catalog.error().message));
+  }
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  const Result<Catalog> root_catalog = co_await read_catalog(store, root);
+  if (!is_object_lost(root_catalog)) FSTORE_CO_RETURN_IF_ERROR(root_catalog);
+  std::vector<std::string> keys;
+  for (const auto& [pack, usage] : catalog->packs) {
+    if (root_catalog && !root_catalog->packs.contains(pack)) keys.push_back(get_pack_key(pack));
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_objects_exist(store, root, std::move(keys), key));
+  const Result<LastManifest> last = co_await find_last_manifest(store, backup);
+  FSTORE_CO_RETURN_IF_ERROR(last);
+  if (last->name.term == 0) co_return Status();
+  co_return co_await check_later_manifest(store, backup, *last, backups.precede_deletions, {.is_reader = true});
+}
+
+// Returns the first term after `term` without a log object. No later one has had a primary, which would have sealed it.
+Task<Result<Term>> find_empty_term(ObjectStore& store, Term term) {
+  while (true) {
+    const std::string key = get_log_key({++term, 0});
+    const auto first_key = co_await find_first_key(store, {key.substr(0, key.rfind('/') + 1)});
+    FSTORE_CO_RETURN_IF_ERROR(first_key);
+    if (!*first_key) co_return term;
+  }
+}
+
+// Succeeds without a change if the stored root is no longer older than the backup.
+Task<Status> restore_backup(ObjectStore& store, RootTracker* roots, const RootBackups& backups) {
+  Root backup = *backups.newer_root;
+  const std::string key = get_root_backup_key({backup.term, backup.version});
+  Result<Root> root;
+  std::string etag;
+  for (const Duration delay : {Duration(), kRestoreDelay}) {
+    co_await sleep_for(delay);
+    root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+    FSTORE_CO_RETURN_IF_ERROR(root);
+    if (roots != nullptr) roots->observe_root(*root);
+    if (!is_backup_newer(backup, *root)) co_return Status();
+    if (roots == nullptr) co_return make_refusal(*root, fmt::format("'{}' is newer", key));
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_backup_complete(store, *root, backups));
+  // A primary that still runs has published later roots. It must not continue from this one, or share a term.
+  const Result<Term> term = co_await find_empty_term(store, std::max(backup.term, root->term));
+  FSTORE_CO_RETURN_IF_ERROR(term);
+  backup.term = *term;
+  backup.version = std::max(backup.version, root->version) + 1;
+  // A follower may lack the right, and then waits for another node.
+  if (const Status status = co_await overwrite_root(store, backup, etag); !status) {
+    co_return make_error(ErrorCode::kUnavailable, "restoring a backup of the root: {}", status.error().message);
+  }
+  spdlog::error("the store had rolled the root back to version {} of term {}; restored it from '{}'", root->version,
+                root->term, store.get_key_namespace().qualify_key(key));
+  roots->observe_root(backup);
+  co_return Status();
+}
+
+// Returns a root whose only checkpoint has `id`, and the state of that of `root`.
+Task<Result<Root>> write_catalog_with_id(ObjectStore& store, Root root, uint64_t id) {
+  Result<Catalog> catalog = co_await read_catalog(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  catalog->checkpoint.id = root.checkpoint.id = root.catalog_checkpoint_id = id;
+  root.checkpoint_terms = {root.term};
+  for (const PutRequest& object : encode_full_checkpoint(*catalog, root)) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await create_object(store, object.key, object.body));
+  }
+  co_return root;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> check_root(ObjectStore& store, Root root, RootCheckOptions options) {
+  // A duplicate may have received later objects of its original without the log.
+  if (root.is_duplicate_at(store.get_location())) co_return root.checkpoint.id;
+  TaskGroup tasks;
+  Future<Result<LastManifest>> manifest_listing = tasks.spawn(find_last_manifest(store, root));
+  const Result<RootBackups> backups = co_await find_root_backups(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(backups);
+  if (backups->newer_root) FSTORE_CO_RETURN_IF_ERROR(co_await restore_backup(store, options.roots, *backups));
+  const Result<LastManifest> last = co_await manifest_listing;
+  FSTORE_CO_RETURN_IF_ERROR(last);
+  if (last->name.term == 0) co_return last->name.id;
+  Task<Status> check = check_later_manifest(store, root, *last, backups->precede_deletions, options);
+  FSTORE_CO_RETURN_IF_ERROR(co_await await_check_or_next_checkpoint(store, std::move(check), root.checkpoint));
+  co_return last->name.id;
+}
+
+Task<Result<StoredRoot>> skip_used_checkpoint_ids(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                                                  StoredRoot claim, uint64_t last_used_id) {
+  // Any failover can leave the next manifest, and the new primary repeats its work under the same id.
+  if (last_used_id <= claim.root.checkpoint.id + 1) co_return claim;
+  // No node has the preceding id, so each one reads the full catalog.
+  const uint64_t id = last_used_id + 2;
+  for (Backoff backoff; roots.get_newest_root()->term == claim.root.term;) {
+    Result<Root> root = co_await write_catalog_with_id(store, claim.root, id);
+    if (root) co_return co_await roots.replace_root(std::move(claim), std::move(*root));
+    errors.report_error("skipping used checkpoint ids", root.error());
+    co_await backoff.sleep();
+    std::ignore = co_await roots.read_root();
+  }
+  co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}",
+                       roots.get_newest_root()->term);
+}
+
+Term get_first_term(const Root& root) { return root.origins.empty() ? 1 : root.origins.back().first_term; }
+
+bool is_from_original(const Root& root, const LogPoint& point) {
+  return point != root.checkpoint.point && point.position < root.skip_position_gap(point.position);
+}
+
+Task<Status> overwrite_root(ObjectStore& store, const Root& root, std::string etag) {
+  Result<std::string> result;
+  for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {
+    result = co_await store.put_object({.key = std::string(kRootKey),
+                                        .body = share_bytes(encode_object(root)),
+                                        .if_match_etag = format_etag(etag, form),
+                                        .priority = Priority::kControl});
+    if (!has_error_code(result, ErrorCode::kPreconditionFailed) && !has_error_code(result, ErrorCode::kInvalidArgument))
+      break;
+  }
+  co_return result.map([](const std::string&) {});
+}
+
+}  // namespace fstore

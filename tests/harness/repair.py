@@ -1,0 +1,61 @@
+"""Faults of the root and its backups, and `fstore repair`."""
+
+from harness.transfer import run_command, run_successfully
+from harness.waiting import wait_until
+
+REPAIR_NEEDED_STATUS = 3
+BACKUP_MARKER_SUFFIX = "0000000000000000.root"
+REFUSED_BACKUPS = {"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": ".root"}
+
+
+def list_root_backups(cluster):
+    return sorted(
+        key
+        for key in cluster.store.list_objects("history/")
+        if key.endswith(".root") and not key.endswith(BACKUP_MARKER_SUFFIX)
+    )
+
+
+def start_primary_without_backups(cluster, **options):
+    """The store refuses each backup of the root until its faults are set again."""
+    cluster.start_store()
+    cluster.page_store.set_faults(REFUSED_BACKUPS)
+    return cluster.start_primary(**options)
+
+
+def damage_object(cluster, key):
+    body = cluster.store.get_object(key)
+    cluster.store.put_object(key, body[:-1] + bytes([body[-1] ^ 1]))
+
+
+def assert_primary_refuses_to_start(cluster, expected_text="fstore repair"):
+    """The node must name the remedy, and delete nothing but the objects of its store check."""
+    keys = {key for key in cluster.store.list_objects() if "/0000000000/" not in key}
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: expected_text in node.read_log() or "primary of term" in node.read_log(), "the node decides")
+    node.popen.kill()
+    node.wait_for_exit()
+    assert "primary of term" not in node.read_log()
+    assert keys <= cluster.store.list_objects().keys()
+
+
+def repair_database(cluster, loses_data=False, **options):
+    """Checks that only the required options change the store, and that nothing is deleted. Returns the diagnosis."""
+    objects = cluster.store.list_objects()
+    diagnosis = run_command(cluster, "repair", **options, **({"apply": True} if loses_data else {}))
+    assert diagnosis.returncode == REPAIR_NEEDED_STATUS, diagnosis.stdout + diagnosis.stderr
+    assert ("loss: none" in diagnosis.stdout) != loses_data, diagnosis.stdout
+    assert cluster.store.list_objects() == objects
+    run_successfully(cluster, "repair", apply=True, **options, **({"accept_data_loss": True} if loses_data else {}))
+    assert objects.keys() <= cluster.store.list_objects().keys()
+    assert "nothing to repair" in run_successfully(cluster, "repair", **options)
+    return diagnosis.stdout
+
+
+def repair_root_and_restart(cluster, primary, **options):
+    """Follows the advice of a running `primary` whose root was overwritten."""
+    wait_until(lambda: "fstore repair" in primary.read_log(), "the primary names the remedy")
+    primary.kill()
+    assert "loss: none" in run_successfully(cluster, "repair", apply=True, **options)
+    primary.restart()
+    primary.wait_until_primary()
