@@ -64,7 +64,7 @@ class DatabaseIdentity:
         self._fields: dict[str, str] = {}
 
     def verify_node(self, fields: dict[str, str]) -> None:
-        """A starting node reports the id 0, and version 0.1.0 reports none without the right 'monitor'."""
+        """A starting node reports the id 0, and a router reports none."""
         actual = fields.get("database_id")
         if actual is None:
             return

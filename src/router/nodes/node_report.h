@@ -34,7 +34,6 @@ struct NodeReport {
   bool is_draining = false;
   Position position = 0;
   Duration staleness{};
-  // Version 0.3.0 does not report these five.
   uint64_t store_id = 0;  // A hash of its --store, or 0.
   uint64_t claim_id = 0;  // The random number with which the primary of `term` has claimed the root, or 0.
   std::optional<uint64_t> checkpoint_id{};

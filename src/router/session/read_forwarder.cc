@@ -32,7 +32,7 @@ constexpr Duration kStalenessVariation = 200ms;
 // backlog for seconds before it refuses any.
 constexpr Duration kOverloadDuration = 2s;
 constexpr Duration kBacklogLatency = 500ms;
-// Longer than the interval between reports. Those of version 0.3.0 have no checkpoint id, so it is tried again.
+// Longer than the interval between reports. A node whose checkpoint id is older than this is tried again.
 constexpr Duration kCheckpointIdLifetime = 250ms;
 
 bool is_read(const RoutedRequest& request) {

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kPrimaryTimeout = 3500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
-// On version 0.3.0, a large request can wait this long for memory before its --write-timeout starts.
-constexpr Duration kMemoryWaitTimeout = 30s;
 constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
 constexpr uint8_t kMaxLossCount = 2;
 // Twice the interval at which a busy primary commits.
@@ -159,8 +157,7 @@ void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {
   if (sent_count_ == 0) return;
   const Backend& node = upstream.get_node();
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  const Duration memory_timeout = is_large_write(first) ? kMemoryWaitTimeout : 0s;
-  if (silence > memory_timeout + node.report.write_timeout + kWriteTimeoutMargin) {
+  if (silence > node.report.write_timeout + kWriteTimeoutMargin) {
     upstream.close_idle_siblings();
     handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
   } else if (silence > kPrimaryTimeout && node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout) {

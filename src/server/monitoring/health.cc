@@ -5,12 +5,13 @@
 #include <numeric>
 
 #include "runtime/metrics/rounded_text.h"
-#include "runtime/metrics/thresholds.h"
 #include "server/auth/node_security.h"
 
 namespace fstore {
 namespace {
 
+constexpr Duration kMaxHealthyStaleness = 2s;
+constexpr uint64_t kMaxHealthyAdoptionBacklog = 10;
 constexpr Duration kMaxReadP99 = 5ms;
 // Fewer slow reads are no evidence, however few reads there are.
 constexpr uint64_t kMinSlowReadCount = 20;

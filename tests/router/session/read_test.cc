@@ -146,7 +146,7 @@ class RouterCheckpointTest : public RouterTest, public testing::WithParamInterfa
     attempt_count_ = 0;
   }
 
-  // Without the parameter, the nodes report no checkpoint id, like version 0.3.0.
+  // Without the parameter, the router learns the checkpoint ids only from the replies to reads.
   void set_checkpoint(size_t index, uint64_t checkpoint_id) {
     checkpoint_ids_[nodes_[index].address] = checkpoint_id;
     if (GetParam()) nodes_[index].report.checkpoint_id = checkpoint_id;

@@ -189,9 +189,9 @@ TEST_F(RouterTimingTest, WriteOnASilentConnectionIsAnsweredAfterTheWriteTimeout)
   EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
 }
 
-TEST_F(RouterTimingTest, LargeWriteMayWaitForTheMemoryOfTheNode) {
+TEST_F(RouterTimingTest, LargeWriteHasTheSameTimeout) {
   send_commands("ROW.PUT t k " + std::string(32 * kKiB, 'v'));
-  run_for(40s);
+  run_for(10s);
   EXPECT_EQ(take_replies(), "");
   run_for(1s);
   EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
