@@ -29,7 +29,8 @@ Records = list[tuple[bytes, ...]]
 RESTORED_GROUP = GROUPS[1]
 LONG_LEASE_S = 20  # It outlasts every fault.
 MAX_INTERRUPT_DELAY_S = 1.5
-FOREIGN_POSITION = 1 << 43  # Above all of the source's, and below all of a copy's.
+MIN_COPY_GAP = 1 << 44
+MIN_TERM_GAP = 10_000  # Terms with writes begin more than 10 ms apart.
 FULL_DESTINATION_ERROR = re.compile(r" error .*PUT \S+/(backup|restored-\d+)/\S+: HTTP 507")
 
 
@@ -42,6 +43,20 @@ def call_until_decided(connect: Any, *command: Argument) -> Any:
         return [reply] if get_error_code(reply) in (None, "DIVERGED", *REJECTION_CODES) else []
 
     return wait_until(call_once, f"{command[:2]} is answered")[0]
+
+
+def find_copied_position(call: Any) -> int:
+    """Follows the gaps of a copy, which may be that of another copy, back to the position of the first source."""
+    position: int = call("TABLE.LIST")[0]
+    while position > MIN_COPY_GAP:
+        reply = call("TABLE.LIST", "AFTER", position - MIN_COPY_GAP // 2)
+        if get_error_code(reply) != "DIVERGED":
+            break
+        gap_start = int(re.findall(r"was copied.* at position (\d+)", reply.text)[0])
+        if position - gap_start > 2 * MIN_COPY_GAP:  # The gap of the source's second term.
+            break
+        position = gap_start
+    return position
 
 
 def read_prefix(call: Any, prefix: bytes, *options: Argument) -> Records:
@@ -112,7 +127,9 @@ class HistoryOperator(Operator):
         if self._random.random() < 0.4:
             return PastState(past_time)
         earlier = next(state for state in reversed(states) if state.time <= past_time)
-        position = min((earlier.position or 0) + self._random.randrange(30), states[-1].position or 0)
+        positions = [state.position or 0 for state in states]
+        max_position = max(each for each in positions if each < (earlier.position or 0) + MIN_TERM_GAP)
+        position = min((earlier.position or 0) + self._random.randrange(30), max_position)
         return PastState(earlier.time, position)
 
     def _choose_prefix(self) -> bytes:
@@ -259,10 +276,9 @@ class Copier(HistoryOperator):
                 return Client(node.port)
 
             call = partial(call_until_decided, connect)
-            refusal = call("TABLE.LIST", "AFTER", FOREIGN_POSITION)
-            position = int(re.findall(r"copied from database \w+ at position (\d+)", refusal.text)[0])
+            position = find_copied_position(call)
             assert get_error_code(call("TABLE.LIST", "AFTER", position + 1)) == "DIVERGED"
-            assert call("TABLE.LIST", "AFTER", position)[0] > FOREIGN_POSITION
+            assert call("TABLE.LIST", "AFTER", position)[0] >= position + MIN_COPY_GAP
             export.reply_time = time.monotonic()
             for group in self._environment.groups:
                 self._record_content(export, group.prefix, position, read_prefix(call, group.prefix, "AFTER", position))

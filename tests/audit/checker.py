@@ -49,6 +49,7 @@ class Checker:
             for each in operations
             if each.is_committed or each.request.kind == "import"
         )
+        self._positions = {each.position for each in operations if each.position is not None} | {0}
         self._node_positions, self._node_checkpoints = {}, {}
         for port in {each.node_port for each in operations}:
             replies = [each for each in operations if each.node_port == port]
@@ -106,6 +107,8 @@ class Checker:
         elif request.is_invalid:
             expected = "EXECABORT" if request.is_transaction else "ERR"
             self._verdict.record_check("limit", operation.code == expected, operation, expected)
+        elif operation.code == "DIVERGED":  # Only for a guessed token, which is in the gap before a term.
+            self._verdict.record_check("error_code", request.options.get("AFTER", 0) not in self._positions, operation)
         elif operation.has_refused_command:
             self._verdict.record_check("error_code", operation.code == "EXECABORT", operation, "EXECABORT")
         else:

@@ -7,6 +7,7 @@ import pytest
 
 import fstore
 from harness.cluster import Cluster
+from harness.router import start_router
 from harness.store import format_store_url
 from harness.transfer import read_tables, run_command, run_successfully, write_shuffled_file, write_tables
 from harness.waiting import wait_until
@@ -96,9 +97,6 @@ def test_python_client_refuses_a_duplicate_at_the_address_of_the_original(cluste
             session.get("orders", "1001")
 
 
-@pytest.mark.xfail(
-    reason="the same bucket and prefix on another store look like another address of one store", strict=True
-)
 def test_duplicate_with_the_same_bucket_and_prefix_refuses_the_later_tokens_of_the_original(cluster, tmp_path):
     original, _ = start_original(cluster)
     (tmp_path / "other").mkdir()
@@ -112,19 +110,63 @@ def test_duplicate_with_the_same_bucket_and_prefix_refuses_the_later_tokens_of_t
         client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
 
 
-@pytest.mark.xfail(reason="no object shows that the store was rolled back", strict=True)
-def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
-    primary, _ = start_original(cluster)
-    objects = read_objects(cluster)
-    token = primary.connect().write("ROW.PUT", "orders", "1001", "paid")
+def roll_back(cluster, primary, objects):
     primary.kill()
     for key in cluster.store.list_objects():
         cluster.store.delete_object(key)
     for key, body in objects.items():
         cluster.store.put_object(key, body)
-    client = cluster.start_primary().connect()
-    client.write("ROW.PUT", "orders", "2001", "placed")
-    client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
+    primary.restart()
+    primary.wait_until_primary()
+
+
+def write_in_new_term(primary, key, value):
+    primary.kill()
+    primary.restart()
+    primary.wait_until_primary()
+    return primary.connect().write("ROW.PUT", "orders", key, value)
+
+
+def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
+    primary, first_token = start_original(cluster)
+    valid_tokens = [first_token, write_in_new_term(primary, "1002", "placed")]
+    primary.wait_for_checkpoint(valid_tokens[-1])
+    objects = read_objects(cluster)
+    lost_tokens = [primary.connect().write("ROW.PUT", "orders", "1001", "paid")]
+    lost_tokens += [write_in_new_term(primary, "1001", value) for value in ["packed", "shipped"]]
+    backup_url = format_store_url(cluster.store_port) + "/backup"
+    run_successfully(cluster, "copy", to=backup_url)
+    objects |= {key: body for key, body in read_objects(cluster).items() if key.startswith("backup/")}
+    roll_back(cluster, primary, objects)
+    early_follower = cluster.start_follower()
+    valid_tokens += [primary.connect().write("ROW.PUT", "orders", key, "placed") for key in range(4)]
+
+    def check_tokens(client):
+        for token in valid_tokens:
+            assert client.read("ROW.GET", "orders", "1001", "AFTER", token, "WAIT", 60_000).result == b"placed"
+        for token in lost_tokens:
+            client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
+
+    for server in [primary, early_follower, start_router(cluster)]:
+        check_tokens(server.connect())
+    # A node that starts from a checkpoint, and a copy, get the gaps from the catalog.
+    valid_tokens.append(write_in_new_term(primary, "2001", "placed"))
+    primary.wait_for_checkpoint(valid_tokens[-1])
+    check_tokens(cluster.start_follower().connect())
+    url = format_store_url(cluster.store_port) + "/copy"
+    run_successfully(cluster, "copy", to=url)
+    check_tokens(cluster.start_primary(store=url).connect())
+    assert "the source has lost writes" in run_command(cluster, "copy", to=backup_url).stderr
+
+
+def test_history_spans_the_gap_of_a_term(cluster):
+    primary, last_position = start_original(cluster, create_history="1h")
+    position = write_in_new_term(primary, "1001", "paid")
+    assert "no state at position" in run_command(cluster, "export", position=last_position + 1).stderr
+    for target, value in [(last_position, b"placed"), (position, b"paid"), (position - 1, b"placed")]:
+        run_successfully(cluster, "restore", position=target, replace=True)
+        assert read_tables(primary.connect()) == {b"orders": {b"1001": value}}
+    run_successfully(cluster, "inspect", verify=True)
 
 
 @pytest.mark.xfail(
@@ -144,13 +186,7 @@ def test_disk_cache_is_not_warm_with_the_packs_of_a_store_that_was_rolled_back(c
     follower.wait_for_checkpoint(import_value(b"old"))
     wait_until(lambda: b"keyold" in (tmp_path / "cache/fstore-cache.packs").read_bytes(), "the disk has the pack")
     assert follower.stop() == 0
-    primary.kill()
-    for key in cluster.store.list_objects():
-        cluster.store.delete_object(key)
-    for key, body in objects.items():
-        cluster.store.put_object(key, body)
-    primary.restart()
-    primary.wait_until_primary()
+    roll_back(cluster, primary, objects)
     import_value(b"new")
     follower.restart()
     follower.wait_for_info(warm=1, cache_coverage_percent=100)

@@ -104,7 +104,9 @@ void BackupClient::check_erasure(Position position, const std::optional<std::str
     if (!prefix || !name.starts_with(*prefix)) unselected_tables.insert(table);
   }
   std::map<TableId, Position> last_positions;  // At which each table exists.
-  for (Position later = position; later <= model.get_position(); ++later) {
+  std::vector<Position> positions = model.list_positions_after(position);
+  positions.insert(positions.begin(), position);
+  for (const Position later : positions) {
     for (const auto& [name, table] : model.list_tables(later)) last_positions[table] = later;
   }
   CheckpointAuditor auditor(cluster_.get_bucket(), model);
@@ -112,7 +114,8 @@ void BackupClient::check_erasure(Position position, const std::optional<std::str
   visit_stored_rows(cluster_.get_bucket(), auditor.get_catalog(), [&](TableId table, const Row& row) {
     if (unselected_tables.contains(table)) return;
     if (row.is_deleted && model.is_table_written(table, position, model.get_position())) return;
-    for (Position later = position; !row.is_deleted && later <= last_positions[table]; ++later) {
+    for (const Position later : positions) {
+      if (row.is_deleted || later > last_positions[table]) break;
       if (model.find_value(table, row.key, later) == row.value) return;
     }
     verdict_.report_violation("purge", "a pack has row {} = '{}' of table {} after a purge at position {}", row.key,

@@ -15,7 +15,7 @@ TEST(ClusterTest, FollowerServesWritesOfBothPrimariesAfterFailover) {
   cluster.get_node(0).crash();
   EXPECT_EQ(cluster.run_command(*writer, {"PING"}).get_error_code(), Response::kLostCode);
   ASSERT_TRUE(cluster.get_scheduler().run_until([&] { return cluster.get_node(1).is_primary(); }));
-  ASSERT_EQ(cluster.run_command(*cluster.get_node(1).connect_client(), {"ROW.PUT", "orders", "b", "2"}).get_position(),
+  ASSERT_GE(cluster.run_command(*cluster.get_node(1).connect_client(), {"ROW.PUT", "orders", "b", "2"}).get_position(),
             3);
 
   const Response scan = cluster.run_command(*cluster.get_node(2).connect_client(), {"ROW.SCAN", "orders"});

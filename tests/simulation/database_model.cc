@@ -111,7 +111,7 @@ Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId le
 }
 
 Status DatabaseModel::apply_record(const LogRecord& record) {
-  Transaction& effect = effects_.emplace_back();
+  Transaction& effect = effects_[++position_];
   std::set<TableId> dropped_tables;
   for (const Operation& operation : record) {
     if (operation.type == OperationType::kAttachPacks) continue;  // The checkpoint auditor traces the packs.
@@ -124,6 +124,12 @@ Status DatabaseModel::apply_record(const LogRecord& record) {
   }
   effect = normalize_effect(effect);
   return {};
+}
+
+std::vector<Position> DatabaseModel::list_positions_after(Position position) const {
+  std::vector<Position> positions;
+  for (auto entry = effects_.upper_bound(position); entry != effects_.end(); ++entry) positions.push_back(entry->first);
+  return positions;
 }
 
 Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Position position) {
@@ -192,7 +198,7 @@ std::vector<DatabaseModel::LeaseVersion> DatabaseModel::list_leases(Position pos
 
 std::vector<DatabaseModel::LeaseVersion> DatabaseModel::list_ended_leases(Position position) const {
   std::vector<LeaseVersion> versions;
-  for (const Mutation& mutation : effects_.at(position - 1)) {
+  for (const Mutation& mutation : effects_.at(position)) {
     const bool is_end = mutation.type == Type::kChangeLease && mutation.key == "END";
     const LeaseVersion* version = is_end ? find_lease(std::stoul(mutation.table), position - 1) : nullptr;
     if (version == nullptr) return {};
@@ -269,10 +275,9 @@ bool DatabaseModel::is_record_of(const Transaction& transaction, Position positi
     return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
   };
   std::vector<int64_t> values;
-  return position > 0 && position <= get_position() &&
-         evaluate_transaction(transaction, position - 1, &values).empty() &&
+  return effects_.contains(position) && evaluate_transaction(transaction, position - 1, &values).empty() &&
          std::ranges::equal(normalize_effect(get_effect(transaction, *this, position - 1, values)),
-                            effects_[position - 1], {}, get_fields, get_fields);
+                            effects_.at(position), {}, get_fields, get_fields);
 }
 
 }  // namespace fstore::simulation

@@ -35,7 +35,15 @@ class DatabaseModel {
   }
   // Fails if the record uses a table that does not exist, or reuses a name or an id.
   Status apply_record(const LogRecord& record);
-  [[nodiscard]] Position get_position() const { return effects_.size(); }
+  // The next record follows `position`.
+  void skip_to(Position position) { position_ = position; }
+  [[nodiscard]] Position get_position() const { return position_; }
+  // Returns the positions of the records after `position`.
+  [[nodiscard]] std::vector<Position> list_positions_after(Position position) const;
+  // True if `position` is inside a gap: it is neither that of a record, nor directly before one.
+  [[nodiscard]] bool is_skipped(Position position) const {
+    return position > 0 && position < position_ && !effects_.contains(position) && !effects_.contains(position + 1);
+  }
 
   [[nodiscard]] std::optional<TableId> find_table(std::string_view name, Position position) const;
   [[nodiscard]] std::optional<std::string_view> find_value(TableId table, std::string_view key,
@@ -74,7 +82,8 @@ class DatabaseModel {
   std::map<TableId, std::map<std::string, std::string>> imported_rows_;
   Versions<TableId> names_;
   std::map<TableId, Table> tables_;
-  std::vector<Transaction> effects_;  // The records, with names in the place of ids.
+  Position position_ = 0;
+  std::map<Position, Transaction> effects_;  // The records, with names in the place of ids.
 };
 
 }  // namespace fstore::simulation

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "runtime/base/coverage.h"
+
 namespace fstore::simulation {
 namespace {
 
@@ -150,6 +152,10 @@ class HistoryChecker {
         require_condition(event, is_one_of(code, {"", "UNAVAILABLE"}), "reply-format");
         break;
       default:
+        if (code == "DIVERGED") {
+          record_rare_branch("token inside a gap refused");
+          return require_condition(event, model_.is_skipped(event.exchange->request.after.value_or(0)), "valid-token");
+        }
         if (!is_one_of(code, {"BEHIND", "STALE", "LOADING", "UNAVAILABLE", "EXPIRED"})) check_read(event);
     }
   }
@@ -215,6 +221,7 @@ class HistoryChecker {
     if (request.type == Type::kSnapshotBegin) session.pinned_position = position;
 
     require_position(event, *position, request.after.value_or(0), "after");
+    require_condition(event, !model_.is_skipped(request.after.value_or(0)), "diverged-token");
     if (request.max_staleness) {
       // A router cannot know how long a reply was on the network.
       const TimePoint time = event.connection->is_routed ? response.arrival_time : response.reply_time;
@@ -242,7 +249,7 @@ class HistoryChecker {
   // Several writes can have the same effect, so this is a bipartite matching.
   void check_unacknowledged_records() {
     matched_records_.resize(indeterminate_writes_.size());
-    for (Position position = 1; position <= model_.get_position(); ++position) {
+    for (const Position position : model_.list_positions_after(0)) {
       if (acknowledged_records_.contains(position) || store_.is_due_expiry(position)) continue;
       if (std::set<size_t> visited_writes; !match_record(position, visited_writes)) {
         return verdict_.report_violation("refused-write", "no write with an unknown outcome explains position {}",

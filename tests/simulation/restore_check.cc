@@ -21,7 +21,7 @@ class RestoreCheck {
     const Root root = auditor_.get_root();
     const KeptCheckpoint* oldest = root.history.find_oldest_readable();
     if (oldest == nullptr || !oldest->precedes_lease(lease)) co_return TableRows();
-    HistoryTarget target{random_.draw_integer(oldest->checkpoint.point.position, lease_position - 1)};
+    HistoryTarget target{draw_position(oldest->checkpoint.point.position, lease_position)};
     if (random_.draw_chance(0.3)) target = {.time_ms = random_.draw_integer(oldest->time_ms, get_wall_time_ms())};
     prefix_ = draw_prefix(lease_position);
 
@@ -48,6 +48,16 @@ class RestoreCheck {
   }
 
  private:
+  // Returns a position from `first` to before `end` that is not inside a gap.
+  Position draw_position(Position first, Position end) {
+    std::vector<Position> positions{first};
+    for (const Position position : model_.list_positions_after(first)) {
+      if (position <= end) positions.push_back(position - 1);
+      if (position < end) positions.push_back(position);
+    }
+    return random_.draw_element(positions);
+  }
+
   std::string draw_prefix(Position position) {
     const auto tables = model_.list_tables(position);
     return tables.empty() || random_.draw_chance(0.5) ? "" : std::string(random_.draw_element(tables).first);

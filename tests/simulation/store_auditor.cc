@@ -34,7 +34,7 @@ std::optional<Position> StoreAuditor::find_checkpoint_position(uint64_t checkpoi
 bool StoreAuditor::is_due_expiry(Position position) const {
   const std::vector<DatabaseModel::LeaseVersion> versions = model_.list_ended_leases(position);
   return !versions.empty() && std::ranges::all_of(versions, [&](const DatabaseModel::LeaseVersion& version) {
-    return commit_times_[position] - commit_times_[version.position] >=
+    return commit_times_.at(position) - commit_times_.at(version.position) >=
            std::chrono::milliseconds(version.lease.duration_ms);
   });
 }
@@ -111,11 +111,13 @@ void StoreAuditor::observe_log_object(LogSlot slot, const SharedBytes& body) {
 void StoreAuditor::commit_segment(const SharedBytes& body) {
   const std::string key = get_log_key(next_slot_);
   const Segment segment = decode_segment(body).value();
-  if (segment.header.slot != next_slot_ || segment.header.previous_position != model_.get_position()) {
-    verdict_.report_violation("log-order", "{} follows position {}, expected {}", key, segment.header.previous_position,
+  if (segment.header.slot != next_slot_ || segment.header.get_gap_start() != model_.get_position()) {
+    verdict_.report_violation("log-order", "{} follows position {}, expected {}", key, segment.header.get_gap_start(),
                               model_.get_position());
   }
   record_overdue_leases();
+  model_.skip_to(segment.header.previous_position);
+  const uint64_t time_ms = segment.header.time_ms;
   for (const LogRecord& record : segment.records) {
     for (const Operation& operation : record) {
       if (operation.type != OperationType::kAttachPacks) continue;
@@ -127,14 +129,13 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
     }
     const Status status = model_.apply_record(record);
     if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
+    commit_times_[model_.get_position()] = get_time();
+    send_times_ms_[model_.get_position()] = time_ms != 0 ? time_ms : bucket_.get_executor().get_wall_time_ms();
   }
   history_.observe_segment(segment);
   for (const LeaseId lease : list_live_exports()) {
     history_.observe_export(lease, root_, bucket_.get_executor().get_wall_time_ms());
   }
-  commit_times_.resize(model_.get_position() + 1, get_time());
-  const uint64_t time_ms = segment.header.time_ms;
-  send_times_ms_.resize(commit_times_.size(), time_ms != 0 ? time_ms : bucket_.get_executor().get_wall_time_ms());
   spdlog::debug("committed {} up to position {}", key, model_.get_position());
   needed_segments_[next_slot_.sequence++] = key;
   segment_ends_[next_slot_] = model_.get_position();

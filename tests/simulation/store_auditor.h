@@ -64,8 +64,8 @@ class StoreAuditor {
   CheckpointAuditor checkpoints_;
   HistoryAuditor history_{verdict_};
   history::PositionTimeline committed_positions_;
-  std::vector<TimePoint> commit_times_{kDistantPast};  // By position.
-  std::vector<uint64_t> send_times_ms_{0};             // The same.
+  std::map<Position, TimePoint> commit_times_;
+  std::map<Position, uint64_t> send_times_ms_;
   std::set<LeaseId> releasable_leases_;
   std::set<LeaseId> released_leases_;
   std::map<LeaseId, std::set<PackId>> exported_packs_;

@@ -124,6 +124,7 @@ class DatabaseCopier {
   }
 
   Status claim_prefix() {
+    destination_.set_source_gaps(catalog_.position_gaps);
     Root source = root_;
     source.database_id = root_.get_public_id(source_.get_store().get_location());
     // The backups that 0.3.0 began all have the key namespace 0, and different packs with equal ids.

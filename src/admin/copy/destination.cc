@@ -168,6 +168,12 @@ Task<Status> Destination::check_root() {
 }
 
 Status Destination::check_position(Position previous_position) const {
+  if (const PositionGap* gap = source_gaps_.find_gap(previous_position); gap != nullptr && !allows_earlier_position_) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "another run has copied position {} to --to, but the source has lost writes after position {}; "
+                      "pass --position to go back",
+                      previous_position, gap->start);
+  }
   if (allows_earlier_position_ || state_.position >= previous_position) return {};
   return make_error(
       ErrorCode::kPreconditionFailed,

@@ -36,6 +36,8 @@ class Destination {
   // nothing, unless the prefix is empty or holds a copy of `source` that never had a primary, finished or not. Without
   // `allows_earlier_position`, that copy must not be ahead. An earlier run that is still going on fails from then on.
   Task<Status> claim_prefix(Root source, Checkpoint checkpoint, bool allows_earlier_position);
+  // Precedes claim_prefix(). A copy whose position is in one of the source's `gaps` counts as ahead.
+  void set_source_gaps(PositionGaps gaps) { source_gaps_ = std::move(gaps); }
 
   [[nodiscard]] ObjectStore& get_store() const { return store_; }
   // Retries while the store is unavailable. Fails with kCorrupt if it delivers other objects, but not this one.
@@ -91,6 +93,7 @@ class Destination {
   uint64_t writer_id_ = 0;  // The database that committed the copied state: the source, or one that it is a copy of.
   CopiedState state_;       // Its position is one of that database.
   bool allows_earlier_position_ = false;
+  PositionGaps source_gaps_;
   KeyNamespace key_namespace_;
   std::optional<Root> previous_root_;
   std::optional<std::string> root_etag_;

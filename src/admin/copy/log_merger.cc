@@ -23,6 +23,7 @@ Status sort_log(DatabaseClient& source, const Root& root, const HistoryTarget& t
                 transfer::ChangeSorter& sorter, absl::FunctionRef<Status()> check_progress) {
   ProgressLog progress("replaying the log", 0);
   const auto apply_segment = [&](const Segment& segment) -> Status {
+    catalog.position_gaps.add_gap({segment.header.get_gap_start(), segment.header.previous_position});
     for (const LogRecord& record : segment.records) {
       for (const Operation& operation : record) {
         if (operation.changes_schema()) {

@@ -116,9 +116,9 @@ Status check_segment_header(const SegmentHeader& header, const Root& root, LogSl
     return make_error(ErrorCode::kCorrupt, "it holds {} of database {:016x}", get_log_key(header.slot),
                       header.database_id);
   }
-  if (previous_position && !continues_at(root.origins, *previous_position, header.previous_position)) {
+  if (previous_position && !continues_at(root.origins, *previous_position, header)) {
     return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
-                      header.previous_position, *previous_position);
+                      header.get_gap_start(), *previous_position);
   }
   return {};
 }

@@ -194,7 +194,11 @@ class StatusBuilder {
     const bool has_disk = node.get_number("disk_cache_capacity_bytes") != 0;
     std::optional<int64_t> lag;
     if (has_primary_ && position && !is_foreign(node)) {
-      lag = std::max<int64_t>(0, recorded_primary_->get_number("applied_position").value_or(0) - *position);
+      lag = recorded_primary_->get_number("applied_position").value_or(0) - *position;
+      const std::optional<int64_t> skipped_count = node.get_number("skipped_positions");  // Absent in 0.4.0.
+      const std::optional<int64_t> primary_skipped_count = recorded_primary_->get_number("skipped_positions");
+      if (skipped_count && primary_skipped_count) *lag -= *primary_skipped_count - *skipped_count;
+      lag = std::max<int64_t>(0, *lag);
     }
     return {{"address", escape_unprintable(address)},
             {"role", to_json(node.get_text("role"))},

@@ -286,6 +286,11 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     co_return Status();
   }
 
+  if (options_.layout.format >= StoredFormat::k5) {
+    output.manifest.position_gaps = context_.engine.get_snapshot()->position_gaps->list_gaps(
+        root_.root.checkpoint.point.position, catalog_.checkpoint.point.position);
+    for (const PositionGap& gap : output.manifest.position_gaps) catalog_.position_gaps.add_gap(gap);
+  }
   Root root = root_.root;
   root.checkpoint = catalog_.checkpoint;
   root.checkpoint_terms.push_back(root.term);

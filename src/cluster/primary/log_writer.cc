@@ -43,7 +43,7 @@ Position LogWriter::append_record(const LogRecord& record) {
     state_changed_.notify_all();
   }
   builder_.add_record(record);
-  ++appended_position_;
+  appended_position_ = std::max(appended_position_, sent_position_ + gap_length_) + 1;
   request_segment();
   return get_appended_position();
 }
@@ -88,7 +88,9 @@ Task<> LogWriter::send_segments() {
                            callbacks_.get_time_ms()};
       header.in_flight_count = in_flight_.end() - std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
       SegmentBuilder builder = take_next_builder();
-      sent_position_ += builder.get_record_count();
+      if (builder.get_record_count() > 0) header.gap_length = std::exchange(gap_length_, 0);
+      header.previous_position += header.gap_length;
+      sent_position_ = header.previous_position + builder.get_record_count();
       ++next_slot_.sequence;
       cut_count_in_flight_ += header.ends_with_cut ? 1 : 0;
       in_flight_.push_back({builder.finish_segment(header), get_current_time()});
@@ -149,7 +151,7 @@ Task<> LogWriter::commit_durable_prefix() {
     if (callbacks_.prepare_commit) co_await callbacks_.prepare_commit(segment);
     in_flight_.pop_front();
     cut_count_in_flight_ -= segment->header.ends_with_cut ? 1 : 0;
-    committed_position_ += segment->records.size();
+    committed_position_ = segment->header.previous_position + segment->records.size();
     callbacks_.on_commit(*segment);
     state_changed_.notify_all();
   }

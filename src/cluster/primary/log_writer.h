@@ -41,6 +41,8 @@ class LogWriter {
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,
             Callbacks callbacks);
 
+  // The first record follows a gap of `length` positions. Requires that no record has been appended.
+  void set_gap_length(uint64_t length) { gap_length_ = length; }
   // The caller bounds the size of the uncommitted records.
   Position append_record(const LogRecord& record);
   // Has the segment of the last appended record, or a later one, sent even if it stays empty, and returns its sequence.
@@ -78,6 +80,7 @@ class LogWriter {
   Position appended_position_;
   Position sent_position_;
   Position committed_position_;
+  uint64_t gap_length_ = 0;  // Until a segment with records is sent.
   Callbacks callbacks_;
   std::deque<SegmentBuilder> closed_builders_;  // They precede builder_.
   size_t closed_bytes_ = 0;

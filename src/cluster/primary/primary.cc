@@ -41,6 +41,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
+  writer_.set_gap_length(leadership.root.root.choose_term_gap_length(leadership.log_end.position, get_wall_time_ms()));
   publisher_.start_term(writer_, verifier_);
   // The first segment marks the start of the term even if the store loses or overwrites the seal.
   if (!predecessor_address_.empty()) writer_.request_segment();

@@ -22,9 +22,9 @@ Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes) 
   if (segment->header.database_id != replica.roots.get_newest_root()->database_id) {
     co_return make_error(ErrorCode::kCorrupt, "the segment belongs to database {:016x}", segment->header.database_id);
   }
-  // The root that explains a gap in the positions is written before the segment, but may be read after it.
+  // The root that explains the gap of a duplicate is written before the segment, but may be read after it.
   if (const std::shared_ptr<const Snapshot> snapshot = replica.engine.get_snapshot();
-      snapshot && segment->header.previous_position >= snapshot->point.position + kMinCopyPositionGap / 2) {
+      snapshot && segment->header.get_gap_start() >= snapshot->point.position + kMinCopyPositionGap / 2) {
     const Result<StoredRoot> stored = co_await replica.roots.read_root();
     FSTORE_CO_RETURN_IF_ERROR(stored);
     replica.engine.set_origins(stored->root.origins);

@@ -123,6 +123,7 @@ Task<Result<Catalog>> Adopter::read_full_catalog(const Root& root) {
   if (is_object_lost(catalog) && !engine_.get_snapshot())
     catalog.error().message += "; if this lasts, run fstore repair";
   if (!catalog) co_return catalog;
+  for (const CopyOrigin& origin : root.origins) catalog->position_gaps.add_gap(origin.get_gap());
   tiers_.replace_catalog(list_packs(*catalog));
   if (disk_ != nullptr && !engine_.get_snapshot()) co_await disk_->wait_until_opened(open_deadline);
   co_return catalog;

@@ -49,6 +49,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   }
   next->names = TableNames(std::move(names));
   next->leases = std::make_shared<Leases>(catalog.leases);
+  next->position_gaps = std::make_shared<PositionGaps>(catalog.position_gaps);
 
   MutexLock lock(writer_mutex_);
   if (current_) {
@@ -77,9 +78,9 @@ Status Engine::apply_segment(const Segment& segment) {
     return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
   }
   if (header.slot.sequence < current_->point.next_slot.sequence) return {};
-  if (!continues_at(*origins_, current_->point.position, header.previous_position)) {
+  if (!continues_at(*origins_, current_->point.position, header)) {
     return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
-                      header.previous_position, current_->point.position);
+                      header.get_gap_start(), current_->point.position);
   }
 
   // The application ends within this call, so it need not own the segment.
@@ -103,7 +104,7 @@ bool Engine::stage_segment_slice(const std::shared_ptr<const Segment>& segment, 
                                  size_t max_cost) {
   const MutexLock lock(writer_mutex_);
   if (!current_ || segment->header.slot.sequence != current_->point.next_slot.sequence ||
-      segment->header.previous_position != current_->point.position) {
+      segment->header.get_gap_start() != current_->point.position) {
     return true;
   }
   if (!application_) application_.emplace(segment, *current_, names);
@@ -165,6 +166,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     next->names = current_->names;
     next->handles = std::move(plan.handles);
     next->leases = current_->leases;
+    next->position_gaps = current_->position_gaps;
     next->freshness = current_->freshness;
     for (const auto& memtable : current_->memtables) {
       const bool is_covered = memtable != active_memtable_ &&

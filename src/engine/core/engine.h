@@ -60,13 +60,6 @@ class Engine {
 
   // Called before a snapshot passes the positions that they skip. The list only grows, so a shorter one is ignored.
   void set_origins(const std::vector<CopyOrigin>& origins);
-  // Null unless this database is a copy that skips `position`. Requires a readable snapshot.
-  [[nodiscard]] const CopyOrigin* find_skipping_origin(Position position) const {
-    for (const CopyOrigin& origin : *origins_.load()) {
-      if (origin.skips_position(position)) return &origin;
-    }
-    return nullptr;
-  }
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);

@@ -66,6 +66,11 @@ void SegmentApplication::add_operation(const Operation& operation, Position posi
 std::shared_ptr<Snapshot> SegmentApplication::finish_snapshot(const Snapshot& current) {
   next_->memtables = current.memtables;
   next_->freshness = current.freshness;
+  if (const PositionGap gap{current.point.position, segment_->header.previous_position}; gap.is_valid()) {
+    auto gaps = std::make_shared<PositionGaps>(*current.position_gaps);
+    gaps->add_gap(gap);
+    next_->position_gaps = std::move(gaps);
+  }
   next_->point.position = segment_->header.previous_position + segment_->records.size();
   next_->point.next_slot = {segment_->header.slot.term, segment_->header.slot.sequence + 1};
   return std::move(next_);

@@ -40,7 +40,8 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   // Everything logged after the checkpoint, newest first. All but the first are frozen.
   boost::container::small_vector<std::shared_ptr<const Memtable>, 4> memtables;
   std::shared_ptr<const Leases> leases;
-  Freshness freshness;  // Both bounds are at most point.position.
+  std::shared_ptr<const PositionGaps> position_gaps;  // All up to point.position.
+  Freshness freshness;                                // Both bounds are at most point.position.
 
   // For a snapshot that is not published yet. It leaves `names` to the caller. Requires
   // operation.changes_schema().

@@ -229,7 +229,7 @@ std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, c
   if (now >= snapshot_deadline_) return Refusal::kExpired;
   const ReadOptions& options = request.options;
   if (snapshot->point.position < std::max(last_position_, options.after.value_or(0))) return Refusal::kBehind;
-  if (service_.engine.find_skipping_origin(options.get_client_token()) != nullptr) return Refusal::kDiverged;
+  if (snapshot->position_gaps->find_gap(options.get_client_token()) != nullptr) return Refusal::kDiverged;
   if (!requires_first_read_barrier(request) && !options.is_latest && !options.max_staleness) return std::nullopt;
 
   const auto [acknowledged, servable] = get_freshness(*snapshot);
@@ -257,11 +257,11 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
   }
   const ReadOptions& options = request.options;
   if (refusal == Refusal::kDiverged) {
-    const CopyOrigin& origin = *service_.engine.find_skipping_origin(options.get_client_token());
     return fmt::format(
-        "this database lacks the write at position {}: it was copied from database {:016x} at position {}; start a new "
+        "this database lacks the write at position {}: it was copied, rolled back or taken over at position {}; start "
+        "a new "
         "session",
-        options.get_client_token(), origin.database_id, origin.source_position);
+        options.get_client_token(), snapshot->position_gaps->find_gap(options.get_client_token())->start);
   }
   const std::string_view subject = is_in_snapshot() ? "the pinned snapshot" : "the node";
   if (refusal == Refusal::kBehind) {

@@ -421,6 +421,8 @@ InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
   const size_t table_count = snapshot.names.get_table_count();
   SectionBuilder section(kSnapshotSectionName);
   section.add_number("applied_position", snapshot.point.position, "The log position that reads are served at.");
+  section.add_number("skipped_positions", snapshot.position_gaps->get_total_length(),
+                     "Positions up to the applied one that belong to no write.");
   section.add_number("checkpoint_id", snapshot.checkpoint.id, "The adopted checkpoint.");
   section.add_number("checkpoint_position", snapshot.checkpoint.point.position,
                      "The log position of the adopted checkpoint.");

@@ -20,6 +20,7 @@ void Catalog::apply_manifest(Manifest manifest) {
   }
   unreleased_subtrees = std::move(manifest.unreleased_subtrees);
   for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
+  for (const PositionGap& gap : manifest.position_gaps) position_gaps.add_gap(gap);
 }
 
 void Catalog::apply_table_change(const Operation& operation) {
@@ -56,6 +57,7 @@ std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
   for (const auto& [id, usage] : packs) get_open_shard().packs.push_back(usage);
   shards.back().unreleased_subtrees = unreleased_subtrees;
   for (const auto& [id, lease] : leases) shards.back().leases.push_back(lease);
+  shards.back().position_gaps = position_gaps.list_gaps();
   return shards;
 }
 

@@ -20,6 +20,7 @@ struct Catalog {
   absl::btree_map<PackId, PackUsage> packs;
   std::vector<Subtree> unreleased_subtrees;
   Leases leases;
+  PositionGaps position_gaps;
 
   void apply_manifest(Manifest manifest);
   // `operation` creates, attaches, renames or drops a table.

@@ -28,8 +28,9 @@ bool is_valid_operation(const Operation& operation) {
 }  // namespace
 
 bool Segment::is_valid() const {
-  return std::ranges::all_of(records,
-                             [](const LogRecord& record) { return std::ranges::all_of(record, is_valid_operation); });
+  return header.gap_length <= header.previous_position && std::ranges::all_of(records, [](const LogRecord& record) {
+           return std::ranges::all_of(record, is_valid_operation);
+         });
 }
 
 Result<Segment> decode_segment(SharedBytes bytes) {

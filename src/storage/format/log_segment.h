@@ -48,8 +48,13 @@ struct SegmentHeader {
   uint64_t time_ms = 0;            // The Unix time at which the primary sent it; 0 before stored format 3.
   // When it was sent, the store had all earlier segments but at most this many last ones. Stored from format 4 on.
   uint64_t in_flight_count = kUnknownInFlightCount;
+  // From stored format 5 on, the first segment with records of a term follows a gap, which ends at `previous_position`.
+  uint64_t gap_length = 0;
 
+  // The position at which the segment before this one ends.
+  [[nodiscard]] Position get_gap_start() const { return previous_position - gap_length; }
   [[nodiscard]] uint8_t get_version() const {
+    if (gap_length > 0) return 4;
     if (in_flight_count != kUnknownInFlightCount) return 3;
     return time_ms > 0 ? 2 : 1;
   }
@@ -57,12 +62,13 @@ struct SegmentHeader {
     archive(self.database_id, self.slot, self.previous_position, self.ends_with_cut);
     if (archive.get_version() >= 2) archive(self.time_ms);
     if (archive.get_version() >= 3) archive(self.in_flight_count);
+    if (archive.get_version() >= 4) archive(self.gap_length);
   }
 };
 
 struct Segment {
   static constexpr ObjectType kType = ObjectType::kSegment;
-  static constexpr uint8_t kNewestVersion = 3;
+  static constexpr uint8_t kNewestVersion = 4;
   SegmentHeader header;
   std::vector<LogRecord> records;
   SharedBytes bytes;  // The encoded segment, which the operations point into.

@@ -7,6 +7,7 @@
 #include "storage/format/lease.h"
 #include "storage/format/object_keys.h"
 #include "storage/format/page.h"
+#include "storage/format/position_gaps.h"
 #include "storage/format/stored_format.h"
 
 namespace fstore {
@@ -86,7 +87,7 @@ struct FullCatalog {
 // of the changes since the empty database.
 struct Manifest {
   static constexpr ObjectType kType = ObjectType::kManifest;
-  static constexpr uint8_t kNewestVersion = 2;
+  static constexpr uint8_t kNewestVersion = 3;
   Checkpoint checkpoint;
   std::vector<CatalogEntry> tables;
   std::vector<TableId> dropped_tables;
@@ -96,11 +97,16 @@ struct Manifest {
   std::vector<Lease> leases;
   // From stored format 4 on, the full catalog that this checkpoint's root is the first to name. Otherwise it is empty.
   FullCatalog completed_catalog;
+  std::vector<PositionGap> position_gaps;  // The new ones. Empty before stored format 5.
 
-  [[nodiscard]] uint8_t get_version() const { return completed_catalog.shard_count > 0 ? 2 : 1; }
+  [[nodiscard]] uint8_t get_version() const {
+    if (!position_gaps.empty()) return 3;
+    return completed_catalog.shard_count > 0 ? 2 : 1;
+  }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees, self.leases);
     if (archive.get_version() >= 2) archive(self.completed_catalog);
+    if (archive.get_version() >= 3) archive(self.position_gaps);
   }
 };
 

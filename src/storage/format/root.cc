@@ -1,6 +1,11 @@
 #include "storage/format/root.h"
 
 namespace fstore {
+namespace {
+
+constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositionGap;
+
+}  // namespace
 
 uint64_t Root::get_public_id(std::string_view actual_location) const {
   const uint64_t id = duplicate_id != 0 ? duplicate_id : database_id;
@@ -8,12 +13,28 @@ uint64_t Root::get_public_id(std::string_view actual_location) const {
 }
 
 Result<Position> Root::choose_first_position(Position position, uint64_t random_bits) const {
-  constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositionGap;
   const Position first_position = skip_position_gap(position) + kMinCopyPositionGap + random_bits % kMinCopyPositionGap;
   if (first_position <= kMaxFirstPosition) return first_position;
   return make_error(ErrorCode::kUnsupported,
                     "the source is the last of {} generations of copies; use fstore export and fstore import",
                     origins.size());
+}
+
+// No database commits a write per microsecond. So a term that begins at the Unix time in microseconds passes all the
+// positions of a history that a rollback has removed, and the count of terms does not affect the positions.
+uint64_t Root::choose_term_gap_length(Position position, uint64_t time_ms) const {
+  constexpr uint64_t kMaxTimeMs = (uint64_t{1} << 52) / 1000;  // In the year 2112.
+  if (stored_format < StoredFormat::k5 || term == 1) return 0;
+  // A copy stays ahead of its source.
+  Position clock_position = time_ms * 1000;
+  for (const CopyOrigin& origin : origins) clock_position += origin.first_position - origin.source_position;
+  if (time_ms <= kMaxTimeMs && clock_position > position && clock_position <= kMaxFirstPosition) {
+    return clock_position - position;
+  }
+  // This clock or an earlier one is wrong. The lengths fall harmonically, so that 2^22 terms skip less than 2^45.
+  const Term term_count = term - (origins.empty() ? 1 : origins.back().first_term);
+  const uint64_t min_length = (uint64_t{1} << 40) / (uint64_t{256} + term_count);
+  return min_length + primary_nonce % min_length;
 }
 
 std::optional<uint64_t> Root::find_checkpoint_time_ms() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "storage/format/history.h"
+#include "storage/format/log_segment.h"
 #include "storage/object_store/key_namespace.h"
 
 namespace fstore {
@@ -19,20 +20,16 @@ struct CopyOrigin {
   Position first_position = 0;   // The position of the same state in the copy.
   Term first_term = 0;           // The log of the copy starts in this term.
 
-  // True if `position` can only be that of a write which the copy lacks.
-  [[nodiscard]] bool skips_position(Position position) const {
-    return position > source_position && position < first_position;
-  }
+  [[nodiscard]] PositionGap get_gap() const { return {source_position, first_position}; }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.source_position, self.first_position, self.first_term);
   }
 };
 
-// True if a log that ends at `position` can continue with a segment that has `previous_position`.
-inline bool continues_at(const std::vector<CopyOrigin>& origins, Position position, Position previous_position) {
-  return previous_position == position ||
-         (previous_position > position &&
-          std::ranges::count(origins, previous_position, &CopyOrigin::first_position) > 0);
+// True if a log that ends at `position` can continue with the segment that has `header`.
+inline bool continues_at(const std::vector<CopyOrigin>& origins, Position position, const SegmentHeader& header) {
+  const Position start = header.get_gap_start();
+  return start == position || (start > position && std::ranges::count(origins, start, &CopyOrigin::first_position) > 0);
 }
 
 // The only mutable object. It changes by compare-and-swap and never repeats a value.
@@ -78,6 +75,9 @@ struct Root {
   // Chooses the first position of a copy or a duplicate of the state at `position`. The gap is random, so that two of
   // them do not accept each other's tokens either.
   [[nodiscard]] Result<Position> choose_first_position(Position position, uint64_t random_bits) const;
+  // Chooses the length of the gap before the first record of this root's term, if the log ends at `position` and the
+  // term begins at the Unix time `time_ms`. It is 0 in term 1 and before stored format 5.
+  [[nodiscard]] uint64_t choose_term_gap_length(Position position, uint64_t time_ms) const;
 
   // Every program reads the root first, and again while it runs. One that lacks the stored format therefore stops here.
   [[nodiscard]] uint8_t get_version() const { return fmt::underlying(stored_format); }

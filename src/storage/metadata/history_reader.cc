@@ -187,7 +187,7 @@ Task<Status> check_time_is_unique(LogCursor& cursor, const Root& root, SegmentHe
     const SegmentHeader& header = segment.header;
     if (header.time_ms > stop.time_ms + to_milliseconds(kKeptCheckpointInterval)) co_return Status();
     if (header.time_ms < stop.time_ms && header.time_ms >= min_time_ms) {
-      co_return make_ambiguity_error(time_ms, stop.previous_position, header.previous_position);
+      co_return make_ambiguity_error(time_ms, stop.get_gap_start(), header.get_gap_start());
     }
     position = header.previous_position + segment.records.size();
   }
@@ -251,7 +251,7 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
     }
     const SegmentHeader& header = segment->header;
     if (header.database_id != root.database_id || header.slot != slot ||
-        !continues_at(root.origins, position, header.previous_position)) {
+        !continues_at(root.origins, position, header)) {
       co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
                            get_log_key(slot), position, root.database_id);
     }
@@ -267,10 +267,9 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
       break;
     }
     if (target.position && *target.position < header.previous_position) {
-      co_return make_error(
-          ErrorCode::kInvalidArgument,
-          "this database has no state at position {}: it was duplicated at position {}, and continued at {}",
-          *target.position, position, header.previous_position);
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "this database has no state at position {}: its log skips the positions between {} and {}",
+                           *target.position, position, header.previous_position);
     }
     position = header.previous_position;
     if (target.position) segment->records.resize(std::min(segment->records.size(), *target.position - position));

@@ -143,11 +143,11 @@ TEST_F(CopyTest, OvertakenRunPublishesNothing) {
 
 TEST_F(CopyTest, DuplicatedSourceWithTheSameIdAndPackNamesIsRefused) {
   DatabaseCopy& duplicate = create_database(/*is_empty=*/false);
-  start_and_write(duplicate, "first");
   get_node(0).crash();
   wait_for_takeover(1);
   put_row("own", "other");
   wait_for_checkpoint();
+  start_and_write(duplicate, "first");
   ASSERT_EQ(duplicate.get_bucket().get_keys("packs/"), list_keys("packs/"));
   ASSERT_TRUE(run_copy());
 

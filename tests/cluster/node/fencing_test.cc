@@ -195,7 +195,8 @@ TEST_F(FencingTest, SegmentBehindHoleIsNeverSeen) {
   remove_faults(0);
   get_node(0).resume();
   EXPECT_EQ(wait_for_reply(behind_hole).get_error_code(), "INDETERMINATE");
-  EXPECT_EQ(put_row("d", "next term"), position + 1);
+  const Position next_position = put_row("d", "next term");
+  EXPECT_THAT(get_snapshot(1)->position_gaps->list_gaps(), ElementsAre(PositionGap{position, next_position - 1}));
   restart_node(2);
   for (const size_t index : {0, 1, 2}) {
     EXPECT_THAT(scan_table(index, "t"), ElementsAre("a", "committed", "d", "next term"));
