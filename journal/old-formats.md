@@ -19,7 +19,7 @@ unprotected code path. Four known bugs that lost data or gave a wrong answer exi
 | The claim of a term migrates the root | Chosen. One compare-and-swap deposes the old primary and changes the format, so no primary of this version sees an old format. Old programs stop at the root's version. |
 
 The migration ends at format 4, not 5, so that nodes of 0.4.0 keep running. Tools that write refuse an old format. The one exception is the repair of a
-damaged or outdated root, which puts back a root in the format that it had.
+damaged or outdated root, by a node or by `fstore repair`. It keeps the format, because no primary can migrate the database before it.
 
 ## Ages
 
@@ -32,6 +32,9 @@ Version 0.3.0 lists disks only in `members`, drops them after 5 minutes, and giv
 into `nodes` before it replaces that object. The first plan stopped there, but no object names a disk that 0.3.0 had already dropped. Only the operator knows
 about it, so a purge exits with 3 until `--forget unrecorded` confirms that none remains. The key namespace 0 identifies these databases without a
 new field, including those that 0.4.0 raised to format 4. If `nodes` is lost, or a primary of 0.4.0 rewrites it, the purge asks again.
+
+The suite imitates 0.3.0 by deleting `nodes`, and fences nodes of 0.1.0, so that CI builds two releases instead of three. Both tests also passed once with the real 0.3.0,
+where a disk cache that was kept through the migration was not named.
 
 ## What stays
 

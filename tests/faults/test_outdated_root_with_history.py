@@ -5,19 +5,28 @@ from contextlib import suppress
 
 import pytest
 
+from harness.releases import start_released_primary
 from harness.transfer import generate_tables, read_tables, run_command
 
 pytestmark = pytest.mark.page_store
 
 OPTIONS = {"retention": "1s", "snapshot_timeout": "200ms"}
 TABLES = generate_tables("t", [20, 3000])
-CASES = [(3, False, False), (3, False, True), (4, True, False), (4, False, False)]
+CASES = [
+    pytest.param(3, False, False, marks=pytest.mark.released),
+    (4, False, True),
+    (4, True, False),
+    (4, False, False),
+]
 
 
 @pytest.mark.parametrize(("stored_format", "is_sender_running", "is_upgraded"), CASES)
 @pytest.mark.parametrize("is_rolled_back", [False, True])  # False is the control.
-def test_outdated_root_destroys_no_table(cluster, is_rolled_back, stored_format, is_sender_running, is_upgraded):
-    former = cluster.start_primary(create_history="1d", create_format=stored_format, **OPTIONS)
+def test_outdated_root_destroys_no_table(
+    cluster, request, is_rolled_back, stored_format, is_sender_running, is_upgraded
+):
+    binary = request.getfixturevalue("released_binary" if stored_format < 4 else "binary")
+    former = start_released_primary(cluster, binary, create_history="1d", create_format=stored_format, **OPTIONS)
     former.wait_for_checkpoint(former.connect().write("TABLE.CREATE", "other"))
     time.sleep(3)  # The history keeps no later checkpoint for 5 minutes.
     puts = [("ROW.PUT", name, *(field for row in rows.items() for field in row)) for name, rows in TABLES.items()]
@@ -29,7 +38,7 @@ def test_outdated_root_destroys_no_table(cluster, is_rolled_back, stored_format,
     old_packs = cluster.store.list_objects("packs/").keys()
 
     successor = cluster.start_primary(**OPTIONS)
-    if is_upgraded:  # The database then has format 4 and a backup of the root, but the late root has format 3.
+    if is_upgraded:  # The database then has format 5, but the late root has format 4.
         assert run_command(cluster, "upgrade").returncode == 0
     successor.wait_for_checkpoint(successor.connect().write("TABLE.DROP", "t1"))
     time.sleep(8)
