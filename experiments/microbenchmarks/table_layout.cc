@@ -48,7 +48,7 @@ class LayoutBenchmark final : public PageSink {
       : workload_(workload),
         options_{.merchant_count = workload.merchant_count,
                  .data_size = workload.data_size,
-                 .has_scattered_writes = is_scattered,
+                 .scattered_write_percent = is_scattered ? 100.0 : 0.0,
                  .schema_change_rate = 0},
         layout_(layout),
         value_bytes_(options_.max_value_size, 'v') {}
@@ -76,8 +76,8 @@ class LayoutBenchmark final : public PageSink {
   void print_measurements() const {
     const size_t write_count = workload_.measured_checkpoint_count * workload_.writes_per_checkpoint;
     fmt::print("| {} | {} | {} | {} | {} | {:.1f} | {:.1f} | {} | {} |\n", workload_.name,
-               options_.has_scattered_writes ? "scattered" : "shop", layout_.page_bytes / kKiB, layout_.max_run_count,
-               layout_.merge_threshold_bytes / kKiB,
+               options_.scattered_write_percent > 0 ? "scattered" : "shop", layout_.page_bytes / kKiB,
+               layout_.max_run_count, layout_.merge_threshold_bytes / kKiB,
                static_cast<double>(written_bytes_) / static_cast<double>(log_bytes_),
                static_cast<double>(write_time_ / 1us) / static_cast<double>(write_count), get_time_.count(),
                scan_time_.count());
@@ -104,7 +104,7 @@ class LayoutBenchmark final : public PageSink {
 
   KeyNumber draw_written_key(TableNumber table) {
     const uint32_t row_count = dataset_.get_row_count(table);
-    const double percent = options_.has_scattered_writes ? 100 : random_.draw_fraction() * 100;
+    const double percent = options_.scattered_write_percent > 0 ? 100 : random_.draw_fraction() * 100;
     if (percent < options_.append_percent) {
       dataset_.set_row_count(table, row_count + 1);
       return row_count;
@@ -117,7 +117,7 @@ class LayoutBenchmark final : public PageSink {
     for (size_t count = 0; count < checkpoint_count; ++count) {
       std::map<TableNumber, std::vector<KeyNumber>> keys_by_table;
       for (size_t index = 0; index < workload_.writes_per_checkpoint; ++index) {
-        const TableNumber table = draw_table(options_.has_scattered_writes);
+        const TableNumber table = draw_table(options_.scattered_write_percent > 0);
         keys_by_table[table].push_back(draw_written_key(table));
       }
       for (auto& [table, keys] : keys_by_table) update_table(table, std::move(keys));

@@ -57,3 +57,22 @@ def test_a_misplaced_imported_value_is_a_violation(cluster):
     result = run_bench(cluster, skip_load=True, data_size="1MiB", write_rate=0)
     assert result.returncode == 1
     assert "expected a preloaded value" in result.stderr
+
+
+def test_new_connections_latest_reads_and_cas_writes_are_checked(cluster):
+    cluster.start_primary()
+    follower = cluster.start_follower()
+    options = {"connection_rate": 100, "latest_percent": 10, "scattered_write_percent": 50, "cas_percent": 50}
+    result = run_bench(cluster, followers=follower.address, read_timeout="1m", write_timeout="1m", **options)
+    assert_passed(result)
+    report = json.loads(result.stdout)
+    for name in ("first_reads", "latest_reads", "cas_writes"):
+        assert report[name]["outcomes"]["ok"] > 30, name
+
+
+def test_load_step_starts_at_a_fraction_of_the_rate(cluster):
+    cluster.start_primary()
+    result = run_bench(cluster, read_rate=4000, step_factor=8, step_delay="500ms")
+    assert_passed(result)
+    # The expected count is 250 + 2,000, with a standard deviation of 47.
+    assert 1950 < json.loads(result.stdout)["reads"]["count"] < 2550

@@ -136,6 +136,13 @@ void add_load_options(CLI::App& group, bench::Options& options) {
 
 void add_read_options(CLI::App& group, bench::Options& options) {
   add_number_option(group, "--read-rate", options.read_rate, "Reads per second and follower", 0, kMaxRate);
+  add_number_option(group, "--connection-rate", options.connection_rate,
+                    "New connections per second and follower; each logs in and sends one more read", 0, kMaxRate);
+  CLI::Option* step_factor = add_number_option(
+      group, "--step-factor", options.step_factor,
+      "Reads and new connections start this many times lower, then step up onto a new hot set", 1, 1000);
+  add_duration_option(group, "--step-delay", options.step_delay, "Time of that step within the measurement")
+      ->needs(step_factor);
   add_number_option(group, "--sessions", options.session_count, "Connections per follower", 1, 100'000);
   add_number_option(group, "--roaming-sessions", options.roaming_session_count,
                     "Extra sessions that move to a random node twice a second", 0, 100'000);
@@ -160,12 +167,19 @@ void add_write_options(CLI::App& group, bench::Options& options) {
       .add_option_function<std::string>(
           "--write-pattern",
           [&options](const std::string& name) {
-            options.has_scattered_writes = name == "scattered";
+            if (name == "scattered") options.scattered_write_percent = 100;
             options.writes_tables_in_turn = name == "round-robin";
           },
           "scattered updates uniformly chosen merchants and rows; round-robin updates one row of each table in turn")
       ->check(CLI::IsMember({"shop", "scattered", "round-robin"}))
       ->default_str("shop");
+  add_percent_option(group, "--scattered-write-percent", options.scattered_write_percent,
+                     "Writes with the scattered pattern; the others are shop writes");
+  add_percent_option(group, "--cas-percent", options.cas_percent,
+                     "Scattered writes that read their row and send ROW.CAS");
+  add_number_option(group, "--cas-clients", options.cas_client_count,
+                    "Clients that all read one row and send ROW.CAS, in a closed loop", 0, 1024)
+      ->excludes("--cas-percent");
   add_percent_option(group, "--append-percent", options.append_percent, "Appends among the shop writes");
   add_percent_option(group, "--recent-write-percent", options.recent_write_percent,
                      "Updates of a table's newest 100 rows among the shop writes");

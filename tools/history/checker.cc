@@ -83,6 +83,11 @@ void Checker::handle_event(WriteResult&& result) {
     connection_position = result.position;
     acknowledged_.add_observation(result.receive_time, result.position);
     model_.add_committed_write(request.operations, result.position);
+  } else if (result.outcome == Outcome::kConflict) {
+    record_check(Check::kLogOrder, result.position >= position_floor, [&] {
+      return fmt::format("write {} got CONFLICT at position {}, below the earlier position {}", result.write_id,
+                         result.position, position_floor);
+    });
   } else if (is_indeterminate(result.outcome)) {
     ++verdict_.indeterminate_write_count;
     model_.add_indeterminate_write(request.operations, position_floor + 1);

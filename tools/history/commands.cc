@@ -82,6 +82,26 @@ void CommandCodec::append_key(std::string& output, KeyNumber key) const {
   append_argument(output, std::string_view(text.data(), text.size()));
 }
 
+void CommandCodec::append_value(std::string& output, std::string_view value, Row& row) const {
+  append_argument(output, value);
+  const std::span sent_value = std::span(output).last(value.size() + kArgumentSuffixSize).first(value.size());
+  if (stamp_) stamp_->stamp_value(row, sent_value);
+  row.value = hash_value({sent_value.data(), sent_value.size()});
+}
+
+void CommandCodec::append_compare_and_set(std::string& output, const Row& expected, Row& row,
+                                          absl::FunctionRef<std::string_view(TableNumber)> generate_value) const {
+  const bool expects_value = expected.value != kNil;
+  append_array_header(output, expects_value ? 7 : 6);
+  append_argument(output, "ROW.CAS");
+  append_table(output, row.table);
+  append_key(output, row.key);
+  append_argument(output, std::string_view(expects_value ? "EXPECT" : "ABSENT"));
+  if (expects_value) append_argument(output, generate_value(row.table));
+  append_argument(output, "PUT");
+  append_value(output, generate_value(row.table), row);
+}
+
 void CommandCodec::append_write_command(std::string& output, std::span<Operation> operations,
                                         absl::FunctionRef<std::string_view(TableNumber)> generate_value) const {
   static constexpr std::array<std::string_view, 5> kCommandNames = {"ROW.PUT", "ROW.DEL", "TABLE.CREATE", "TABLE.DROP",
@@ -97,17 +117,16 @@ void CommandCodec::append_write_command(std::string& output, std::span<Operation
   append_table(output, first.row.table);
   for (Operation& operation : operations) {
     append_key(output, operation.row.key);
-    if (!is_put) continue;
-    const std::string_view value = generate_value(operation.row.table);
-    append_argument(output, value);
-    const std::span sent_value = std::span(output).last(value.size() + kArgumentSuffixSize).first(value.size());
-    if (stamp_) stamp_->stamp_value(operation.row, sent_value);
-    operation.row.value = hash_value({sent_value.data(), sent_value.size()});
+    if (is_put) append_value(output, generate_value(operation.row.table), operation.row);
   }
 }
 
 size_t CommandCodec::append_write(std::string& output, std::span<Operation> operations,
                                   absl::FunctionRef<std::string_view(TableNumber)> generate_value) const {
+  if (operations.front().kind == OperationKind::kExpect) {
+    append_compare_and_set(output, operations.front().row, operations.back().row, generate_value);
+    return 1;
+  }
   if (count_command_operations(operations) == operations.size()) {
     append_write_command(output, operations, generate_value);
     return 1;
@@ -212,7 +231,7 @@ bool CommandCodec::decode_result(Reply result, Read& read) const {
 void CommandCodec::decode_read_reply(Reply reply, Read& read) const {
   if (reply[0].type == ReplyType::kError) {
     read.outcome = decode_error(reply, read.position);
-    if (read.outcome == Outcome::kExists) read.outcome = Outcome::kMalformed;
+    if (read.outcome == Outcome::kExists || read.outcome == Outcome::kConflict) read.outcome = Outcome::kMalformed;
     return;
   }
   read.outcome = Outcome::kMalformed;

@@ -34,7 +34,8 @@ class CommandCodec {
   [[nodiscard]] fmt::memory_buffer format_table(TableNumber table) const;
 
   // Appends one command, or a transaction if `operations` need several, and returns the number of replies to expect.
-  // Takes the value of each put from `generate_value` and stores its hash in the operation.
+  // Takes the value of each put from `generate_value` and stores its hash in the operation. For a ROW.CAS that
+  // expects a value, `generate_value` first returns that value.
   size_t append_write(std::string& output, std::span<Operation> operations,
                       absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   // Sets `outcome` and `position` from the last reply of a write.
@@ -47,6 +48,9 @@ class CommandCodec {
  private:
   void append_table(std::string& output, TableNumber table) const;
   void append_key(std::string& output, KeyNumber key) const;
+  void append_value(std::string& output, std::string_view value, Row& row) const;
+  void append_compare_and_set(std::string& output, const Row& expected, Row& row,
+                              absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   void append_write_command(std::string& output, std::span<Operation> operations,
                             absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   bool parse_table(const client::ReplyValue& name, TableNumber& table) const;

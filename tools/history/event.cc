@@ -15,7 +15,7 @@ ValueHash hash_value(std::string_view value) {
 std::string_view get_outcome_name(Outcome outcome) {
   static constexpr std::array<std::string_view, kOutcomeCount> kNames = {
       "ok",       "NOTABLE", "EXISTS",   "BEHIND",        "STALE",   "LOADING",      "UNAVAILABLE", "EXPIRED",
-      "READONLY", "ERR",     "not_sent", "INDETERMINATE", "timeout", "disconnected", "malformed"};
+      "READONLY", "ERR",     "not_sent", "INDETERMINATE", "timeout", "disconnected", "malformed",   "CONFLICT"};
   return kNames.at(static_cast<size_t>(outcome));
 }
 

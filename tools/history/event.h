@@ -35,16 +35,20 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
-enum class OperationKind : uint8_t { kPut, kDelete, kCreate, kDrop, kTruncate };
+// A ROW.CAS is a kExpect, which has the expected value or kNil, followed by a kPut of the same row.
+enum class OperationKind : uint8_t { kPut, kDelete, kCreate, kDrop, kTruncate, kExpect };
 
 struct Operation {
   OperationKind kind = OperationKind::kPut;
   Row row;  // A schema change uses only `table`.
 
-  [[nodiscard]] bool is_schema_change() const { return kind >= OperationKind::kCreate; }
+  [[nodiscard]] bool is_schema_change() const {
+    return kind >= OperationKind::kCreate && kind <= OperationKind::kTruncate;
+  }
   bool operator==(const Operation&) const = default;
 };
 
+// History files store these numbers.
 enum class Outcome : uint8_t {
   // These three have a position.
   kOk,
@@ -64,11 +68,15 @@ enum class Outcome : uint8_t {
   kTimeout,
   kDisconnected,
   kMalformed,  // The reply does not have the shape that the protocol specifies.
+  // The condition of a ROW.CAS is false at its position.
+  kConflict,
 };
-inline constexpr size_t kOutcomeCount = static_cast<size_t>(Outcome::kMalformed) + 1;
+inline constexpr size_t kOutcomeCount = static_cast<size_t>(Outcome::kConflict) + 1;
 
-inline bool has_position(Outcome outcome) { return outcome <= Outcome::kExists; }
-inline bool is_indeterminate(Outcome outcome) { return outcome >= Outcome::kIndeterminate; }
+inline bool has_position(Outcome outcome) { return outcome <= Outcome::kExists || outcome == Outcome::kConflict; }
+inline bool is_indeterminate(Outcome outcome) {
+  return outcome >= Outcome::kIndeterminate && outcome <= Outcome::kMalformed;
+}
 // The error code in upper case, or a lower-case name for an outcome that is not an error reply.
 std::string_view get_outcome_name(Outcome outcome);
 
@@ -79,6 +87,8 @@ enum class Traffic : uint8_t {
   kRoaming,       // By a session that moves between nodes.
   kVerification,  // For the final comparison of all rows.
   kLoad,
+  kNewConnection,  // The only read of its connection.
+  kCompareAndSet,  // A ROW.CAS, or the read of its expected value.
 };
 
 // The rows that existed before the history began. Reads below `position` cannot be checked. After a

@@ -39,7 +39,7 @@ class FieldCodec {
     transfer_fields(result.write_id, result.outcome, result.is_schema_change, result.traffic, result.intended_time,
                     result.receive_time);
     transfer_delta(result.position, state_.position);
-    is_valid_ &= result.outcome <= Outcome::kMalformed;
+    is_valid_ &= static_cast<size_t>(result.outcome) < kOutcomeCount;
   }
 
   void transfer_event(Read& read) {
@@ -49,7 +49,7 @@ class FieldCodec {
     transfer_delta(read.position, state_.position);
     if (read.kind > ReadKind::kMultiGet) transfer_fields(read.table, read.from_key, read.limit);
     transfer_list(read.rows);
-    is_valid_ &= read.kind <= ReadKind::kListTables && read.outcome <= Outcome::kMalformed &&
+    is_valid_ &= read.kind <= ReadKind::kListTables && static_cast<size_t>(read.outcome) < kOutcomeCount &&
                  (read.kind != ReadKind::kGet || read.rows.size() == 1);
   }
 

@@ -19,6 +19,7 @@ void for_each_effective_operation(std::span<const Operation> operations, Functio
     if (operation.is_schema_change()) last_schema_changes[operation.row.table] = &operation;
   }
   for (const Operation& operation : operations) {
+    if (operation.kind == OperationKind::kExpect) continue;
     const auto schema_change = last_schema_changes.find(operation.row.table);
     if (schema_change != last_schema_changes.end() && schema_change->second > &operation) continue;
     if (operation.is_schema_change()) {
@@ -211,7 +212,29 @@ bool Model::is_determinate(const Read& read) const {
   return read.kind != ReadKind::kListTables && is_table_determinate(read.table);
 }
 
+Mismatch Model::check_condition(const Row& expected, Outcome outcome, Position position) {
+  Table& table = get_table(expected.table);
+  const VersionList& versions = find_versions(table, expected.key);
+  if (outcome == Outcome::kOk) return check_row(table, versions, expected, position - 1);
+  if (outcome != Outcome::kConflict) return {};
+  const Candidates candidates = find_row_candidates(table, expected.key, versions, position);
+  const auto explains_conflict = [&](ValueHash value) {
+    return value != expected.value && candidates.allows_value(value);
+  };
+  if (explains_conflict(candidates.committed.value) ||
+      std::ranges::any_of(candidates.indeterminate, explains_conflict, &IndeterminateVersion::value)) {
+    return check_table(expected.table, true, position);
+  }
+  return fmt::format("table {} key {} has {}, as ROW.CAS expected ({})", expected.table, expected.key,
+                     describe_value(expected.value), describe_source(candidates));
+}
+
 Mismatch Model::check_write(std::span<const Operation> operations, Outcome outcome, Position position) {
+  if (!operations.empty() && operations.front().kind == OperationKind::kExpect) {
+    Mismatch mismatch = check_condition(operations.front().row, outcome, position);
+    if (mismatch || outcome == Outcome::kConflict) return mismatch;
+  }
+  if (outcome == Outcome::kConflict) return "the write has no condition";
   absl::flat_hash_map<TableNumber, bool> exists_after_operation;
   for (const Operation& operation : operations) {
     const TableNumber table = operation.row.table;

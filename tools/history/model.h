@@ -28,7 +28,7 @@ class Model {
   Mismatch check_read(const Read& read);
   // Returns true only if check_read() would change nothing. Such reads can be checked concurrently.
   [[nodiscard]] bool is_determinate(const Read& read) const;
-  // Checks that `outcome`, which has a position, agrees with the tables that existed when the write executed.
+  // Checks that `outcome`, which has a position, agrees with the tables and rows on which the write executed.
   Mismatch check_write(std::span<const Operation> operations, Outcome outcome, Position position);
 
   // Discards what reads at or above `horizon` do not need. An indeterminate write that could already have committed
@@ -54,6 +54,7 @@ class Model {
 
   Mismatch check_table(TableNumber number, bool exists, Position position);
   static Mismatch check_row(Table& table, const VersionList& versions, const Row& row, Position position);
+  Mismatch check_condition(const Row& expected, Outcome outcome, Position position);
   Mismatch check_gets(const Read& read);
   Mismatch check_missing_table(const Read& read);
   Mismatch check_scan(const Read& read);

@@ -46,7 +46,11 @@ Status validate_options(const Options& options) {
   if (options.value_format == ValueFormat::kJson && options.min_value_size < kMinJsonRowSize) {
     return reject(fmt::format("--value-format json needs a --min-value-size of at least {}", kMinJsonRowSize));
   }
+  if (options.cas_percent > 0 && options.scattered_write_percent == 0) {
+    return reject("--cas-percent needs --scattered-write-percent");
+  }
   if (options.peer == Peer::kNone) return {};
+  if (options.has_cas_writes()) return reject("--peer needs --cas-percent and --cas-clients to be 0");
   if (options.name_formats.keys != history::KeyFormat::kDecimal) return reject("--peer needs --key-format decimal");
   if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {
     return reject("--peer needs --scan-percent, --mget-percent, --list-percent and --delete-percent to be 0");
@@ -169,13 +173,14 @@ class Benchmark {
     std::vector<std::jthread> readers;
     for (const std::vector<ReadStream>& streams : assign_read_streams(options_)) {
       readers.emplace_back([this, streams, index = readers.size()] {
-        // The threads for burst and roaming sessions come last, and must not share a measured thread's CPU.
+        // The threads for other traffic come last, and must not share a measured thread's CPU.
         if (index < std::max<size_t>(options_.thread_count, options_.reader_cpus.size()))
           pin_current_thread(options_.reader_cpus, index);
         run_reader(context_, streams, Random(options_.seed, kFirstReaderRandomStream + index));
       });
       pthread_setname_np(readers.back().native_handle(), "bench-reader");
     }
+    pthread_setname_np(pthread_self(), "bench-writer");
     if (!options_.has_null_target) run_writer(context_, write_client_, std::move(is_present));
   }
 

@@ -1,6 +1,7 @@
 #include "tools/load_generator/channel.h"
 
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 #include <array>
 
@@ -64,6 +65,12 @@ void Channel::watch_socket(int operation, bool needs_writable) {
   is_watching_writable_ = needs_writable;
 }
 
+void Channel::reset_connection() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  FSTORE_CHECK(setsockopt(get_connection().get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option) == 0);
+  close_connection();
+}
+
 void Channel::fail_connection(Outcome outcome) {
   close_connection();
   reconnect_time_ = BootClock::now() + kReconnectDelay;
@@ -84,10 +91,11 @@ void Channel::handle_events(uint32_t events) {
   if (is_open() && events != EPOLLOUT) {
     TimePoint receive_time;
     bool is_expected = true;
+    bool is_login_refused = false;
     const auto dispatch_reply = [&](client::Reply reply) {
       if (handshake_reply_count_ > 0) {
         --handshake_reply_count_;
-        is_expected &= reply[0].type != client::ReplyType::kError;
+        is_login_refused |= reply[0].type == client::ReplyType::kError;
         return;
       }
       if (receive_time == TimePoint()) receive_time = BootClock::now();
@@ -97,7 +105,7 @@ void Channel::handle_events(uint32_t events) {
                                                : get_connection().receive_replies(dispatch_reply);
     if (!is_expected || has_error_code(status, ErrorCode::kCorrupt)) {
       fail_connection(Outcome::kMalformed);
-    } else if (!status) {
+    } else if (!status || is_login_refused) {
       fail_connection(Outcome::kDisconnected);
     }
   }

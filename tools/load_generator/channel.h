@@ -46,11 +46,14 @@ class Channel {
   // Takes over an accepted socket.
   void attach_socket(FileDescriptor socket) { attach_socket(Socket(std::move(socket))); }
   void close_connection() { connection_.reset(); }
+  // Closes it with a TCP reset, which leaves no ephemeral port in TIME_WAIT. Requires is_open().
+  void reset_connection();
   // Closes the connection and calls handle_failure().
   void fail_connection(history::Outcome outcome);
 
   [[nodiscard]] bool is_open() const { return connection_.has_value(); }
   [[nodiscard]] bool is_established() const { return is_open() && is_established_; }
+  [[nodiscard]] bool is_handshake_pending() const { return handshake_reply_count_ > 0; }
   [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
 
   // These require is_open().

@@ -76,7 +76,8 @@ KeyNumber Dataset::get_first_scanned_key(TableNumber table) const {
 }
 
 uint64_t Dataset::get_hot_set_generation(Duration elapsed) const {
-  return options_.hot_set_period > 0s ? static_cast<uint64_t>(elapsed / options_.hot_set_period) : 0;
+  const int64_t period_count = options_.hot_set_period > 0s ? elapsed / options_.hot_set_period : 0;
+  return static_cast<uint64_t>(period_count) + (options_.is_after_step(elapsed) ? 1 : 0);
 }
 
 uint32_t Dataset::draw_merchant(Random& random, Duration elapsed, history::Traffic traffic) const {
@@ -110,11 +111,12 @@ history::Row Dataset::draw_read_row(Random& random, uint32_t merchant, Duration 
   return {table, is_recent ? draw_recent_key(random, table) : draw_popular_key(random, table, elapsed)};
 }
 
-history::Operation Dataset::draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys) const {
+history::Operation Dataset::draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys,
+                                           bool is_scattered) const {
   using history::OperationKind;
   const TableNumber table = draw_table(random, merchant);
   uint32_t& next_key = next_keys[table];
-  const double percent = options_.has_scattered_writes ? 100 : random.draw_fraction() * 100;
+  const double percent = is_scattered ? 100 : random.draw_fraction() * 100;
   if (percent < options_.append_percent || next_key == 0) return {OperationKind::kPut, {table, next_key++}};
   const bool is_recent = percent < options_.append_percent + options_.recent_write_percent;
   const KeyNumber key = next_key - 1 - random.draw_below(is_recent ? std::min(next_key, kRecentRowCount) : next_key);

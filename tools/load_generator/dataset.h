@@ -65,8 +65,10 @@ class Dataset {
   // Zipf over the age of the rows.
   KeyNumber draw_recent_key(Random& random, TableNumber table) const;
   history::Row draw_read_row(Random& random, uint32_t merchant, Duration elapsed) const;
-  // `next_keys` has the next key to append for each table, and an append advances it.
-  history::Operation draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys) const;
+  // `next_keys` has the next key to append for each table, and an append advances it. A scattered write updates any
+  // row.
+  history::Operation draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys,
+                                    bool is_scattered = false) const;
 
  private:
   struct Table {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <deque>
 #include <list>
@@ -111,7 +112,9 @@ Status process_reads(RandomReader& reader) {
 
 class NullLoop {
  public:
-  explicit NullLoop(const NullServerOptions& options) : state_{options} {}
+  explicit NullLoop(const NullServerOptions& options) : state_{options} {
+    state_.poller.watch_wakeups(accept_event_.get());
+  }
 
   Status open_file() {
     const NullServerOptions& options = state_.options;
@@ -127,6 +130,8 @@ class NullLoop {
   void add_socket(FileDescriptor socket) {
     const MutexLock lock(mutex_);
     accepted_sockets_.push_back(std::move(socket));
+    has_accepted_sockets_ = true;
+    eventfd_write(accept_event_.get(), 1);
   }
 
   Status serve_sockets(const std::atomic<bool>& is_finished) {
@@ -136,12 +141,10 @@ class NullLoop {
     BusyPoller busy_poller(state_.options.poll_time, polled_time);
     while (!is_finished) {
       const TimePoint deadline = BootClock::now() + kPollInterval;
-      while (BootClock::now() < deadline) {
-        busy_poller.wait_for_events(
-            [&](bool may_block) { return state_.poller.poll_channels(may_block ? deadline : TimePoint()); });
-        if (state_.reader) FSTORE_RETURN_IF_ERROR(process_reads(*state_.reader));
-      }
-      attach_accepted_sockets();
+      busy_poller.wait_for_events(
+          [&](bool may_block) { return state_.poller.poll_channels(may_block ? deadline : TimePoint()); });
+      if (state_.reader) FSTORE_RETURN_IF_ERROR(process_reads(*state_.reader));
+      if (has_accepted_sockets_) attach_accepted_sockets();
     }
     return {};
   }
@@ -149,7 +152,7 @@ class NullLoop {
  private:
   void attach_accepted_sockets() {
     const MutexLock lock(mutex_);
-    if (accepted_sockets_.empty()) return;
+    has_accepted_sockets_ = false;
     channels_.remove_if([](const NullChannel& channel) { return channel.can_be_destroyed(); });
     for (FileDescriptor& socket : accepted_sockets_) channels_.emplace_back(state_, std::move(socket));
     accepted_sockets_.clear();
@@ -157,6 +160,8 @@ class NullLoop {
 
   LoopState state_;
   std::list<NullChannel> channels_;
+  FileDescriptor accept_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::atomic<bool> has_accepted_sockets_ = false;
   Mutex mutex_;
   std::vector<FileDescriptor> accepted_sockets_ ABSL_GUARDED_BY(mutex_);
 };

@@ -48,6 +48,9 @@ struct Options {
   Duration hot_set_period{};
 
   double read_rate = 40'000;
+  double connection_rate = 0;
+  double step_factor = 1;
+  Duration step_delay{};
   uint32_t session_count = 250;
   uint32_t roaming_session_count = 4;
   uint32_t pipeline_depth = 0;
@@ -63,7 +66,9 @@ struct Options {
 
   double write_rate = 10'000;
   uint32_t write_connection_count = 16;
-  bool has_scattered_writes = false;
+  double scattered_write_percent = 0;
+  double cas_percent = 0;
+  uint32_t cas_client_count = 0;
   bool writes_tables_in_turn = false;
   double append_percent = 50;
   double recent_write_percent = 40;
@@ -102,6 +107,9 @@ struct Options {
   // Whether the nodes are fstore's, whose INFO and positions the monitor and the checker need.
   [[nodiscard]] bool has_fstore_nodes() const { return !has_null_target && peer == Peer::kNone; }
   [[nodiscard]] bool has_imported_dataset() const { return !store_url.empty(); }
+  // `elapsed` counts from the start of the warm-up.
+  [[nodiscard]] bool is_after_step(Duration elapsed) const { return step_factor > 1 && elapsed >= warmup + step_delay; }
+  [[nodiscard]] bool has_cas_writes() const { return cas_percent > 0 || cas_client_count > 0; }
   [[nodiscard]] bool is_closed_loop() const { return pipeline_depth > 0; }
 };
 

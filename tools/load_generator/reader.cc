@@ -73,6 +73,7 @@ void draw_read(const Context& context, Random& random, Read& read) {
     read.rows.push_back(draw_row());
   }
 
+  if (read.traffic == Traffic::kNewConnection) return;
   if (random.draw_with_percent(is_roaming ? kRoamingLatestPercent : options.latest_percent)) {
     read.is_latest = true;
   } else if (random.draw_with_percent(options.max_staleness_percent)) {
@@ -82,6 +83,8 @@ void draw_read(const Context& context, Random& random, Read& read) {
 
 // A sequence of reads whose positions must not decrease. On a new connection, sessions with odd ids pass AFTER and
 // the others rely on the server's default.
+//
+// With Traffic::kNewConnection, each read opens a connection, waits for its login, has no option and closes it.
 class Session final : public Channel {
  public:
   Session(ReaderState& state, const ReadStream& stream)
@@ -90,7 +93,7 @@ class Session final : public Channel {
         id_(state.context.next_session_id++),
         traffic_(stream.traffic),
         node_(stream.node) {
-    connect_to_node(BootClock::now());
+    if (traffic_ != Traffic::kNewConnection) connect_to_node(BootClock::now());
   }
 
   void send_read(TimePoint intended_time) {
@@ -127,8 +130,9 @@ class Session final : public Channel {
       state_.record_read(std::move(read));
       return;
     }
-    if (!has_answer_ && id_ % 2 == 1) read.after = position_;
-    state_.context.protocol->append_read(get_output(), read);
+    if (!has_answer_ && id_ % 2 == 1 && traffic_ != Traffic::kNewConnection) read.after = position_;
+    is_waiting_for_login_ = traffic_ == Traffic::kNewConnection && is_handshake_pending();
+    if (!is_waiting_for_login_) state_.context.protocol->append_read(get_output(), read);
     pending_reads_.push_back(std::move(read));
     ++state_.pending_read_count;
   }
@@ -150,7 +154,7 @@ class Session final : public Channel {
   }
 
   bool handle_reply(client::Reply reply, TimePoint receive_time) override {
-    if (pending_reads_.empty()) return false;
+    if (pending_reads_.empty() || is_waiting_for_login_) return false;
     Read& read = pending_reads_.front();
     state_.context.protocol->decode_read_reply(reply, read);
     if (history::has_position(read.outcome)) {
@@ -168,6 +172,13 @@ class Session final : public Channel {
   }
 
   void finish_replies() override {
+    if (is_waiting_for_login_ && !is_handshake_pending()) {
+      is_waiting_for_login_ = false;
+      state_.context.protocol->append_read(get_output(), pending_reads_.front());
+      flush_output();
+    } else if (traffic_ == Traffic::kNewConnection && pending_reads_.empty()) {
+      reset_connection();
+    }
     fill_pipeline();
     if (traffic_ != Traffic::kRoaming || !pending_reads_.empty()) return;
     const TimePoint now = BootClock::now();
@@ -200,41 +211,57 @@ class Session final : public Channel {
   Traffic traffic_;
   uint32_t node_;
   history::Position position_ = 0;
-  bool has_answer_ = false;  // On the current connection.
+  bool has_answer_ = false;            // On the current connection.
+  bool is_waiting_for_login_ = false;  // The one pending read is not sent yet.
   std::deque<Read> pending_reads_;
 };
 
 // Gives the arrivals of one stream to its sessions round-robin.
 struct SessionGroup {
+  ReadStream stream;
   ArrivalProcess arrivals;
   std::deque<Session> sessions;
   size_t next_session_index = 0;
+
+  void send_next_read(ReaderState& state) {
+    const Options& options = state.context.options;
+    const TimePoint intended_time = arrivals.take_arrival(state.random);
+    // Dropping arrivals at random gives the Poisson process of the lower rate before the step.
+    if (options.step_factor > 1 && !options.is_after_step(intended_time - state.context.schedule.start_time) &&
+        !state.random.draw_with_percent(100 / options.step_factor)) {
+      return;
+    }
+    Session& session = sessions[next_session_index];
+    next_session_index = (next_session_index + 1) % sessions.size();
+    const bool needs_new_session = stream.traffic == Traffic::kNewConnection && session.is_open();
+    (needs_new_session ? sessions.emplace_back(state, stream) : session).send_read(intended_time);
+  }
 };
 
 }  // namespace
 
 std::vector<std::vector<ReadStream>> assign_read_streams(const Options& options) {
-  std::vector<std::vector<ReadStream>> threads(options.thread_count);
+  std::vector<std::vector<ReadStream>> all_threads;
   const uint32_t node_count = options.get_node_count() - options.get_first_read_node();
   const uint32_t part_count = options.thread_count / std::gcd(options.thread_count, node_count);
-  size_t stream_index = 0;
   const auto add_streams = [&](Traffic traffic, uint32_t session_count, double rate) {
+    std::vector<std::vector<ReadStream>> threads(options.thread_count);
+    size_t stream_index = 0;
     for (uint32_t node = options.get_first_read_node(); node < options.get_node_count(); ++node) {
       for (uint32_t part = 0; part < std::min(part_count, session_count); ++part) {
         const uint32_t count = (session_count + part_count - 1 - part) / part_count;
         threads[stream_index++ % threads.size()].push_back({traffic, node, count, rate * count / session_count});
       }
     }
+    std::ranges::copy_if(threads, std::back_inserter(all_threads),
+                         [](const auto& streams) { return !streams.empty(); });
   };
   add_streams(Traffic::kShop, options.session_count, options.is_closed_loop() ? 0 : options.read_rate);
-  std::erase_if(threads, [](const auto& streams) { return streams.empty(); });
-
-  // Burst and roaming traffic get their own threads, so that generating them does not delay the measured reads.
-  std::vector<std::vector<ReadStream>> all_threads = std::exchange(threads, decltype(threads)(options.thread_count));
+  // Each kind of traffic gets its own threads, so that a burst or a TLS handshake does not delay the other reads.
+  if (options.connection_rate > 0) add_streams(Traffic::kNewConnection, part_count, options.connection_rate);
   if (options.burst_read_factor > 0) {
     add_streams(Traffic::kBurst, (options.session_count + 4) / 5, options.read_rate * options.burst_read_factor);
   }
-  std::ranges::copy_if(threads, std::back_inserter(all_threads), [](const auto& streams) { return !streams.empty(); });
   if (const uint32_t count = options.roaming_session_count; count > 0) {
     all_threads.push_back({{Traffic::kRoaming, 0, count, kRoamingSessionRate * count}});
   }
@@ -249,10 +276,13 @@ void run_reader(Context& context, const std::vector<ReadStream>& streams, Random
     const TimePoint start_time = stream.traffic == Traffic::kBurst
                                      ? schedule.measurement_start_time + context.options.burst_delay
                                      : schedule.start_time;
-    groups.push_back({ArrivalProcess(stream.rate, start_time, state.random)});
+    groups.push_back({stream, ArrivalProcess(stream.rate, start_time, state.random)});
     for (uint32_t index = 0; index < stream.session_count; ++index) groups.back().sessions.emplace_back(state, stream);
   }
 
+  // The threads that open connections share their CPUs.
+  const Duration spin_time =
+      streams.front().traffic == Traffic::kNewConnection ? Duration() : context.options.spin_time;
   TimePoint batch_time = schedule.start_time;
   TimePoint timeout_check_time = schedule.start_time;
   while (true) {
@@ -261,10 +291,7 @@ void run_reader(Context& context, const std::vector<ReadStream>& streams, Random
     TimePoint next_send_time = kNoDeadline;
     for (SessionGroup& group : groups) {
       // One read per group and poll: a generator that has fallen behind must still receive.
-      if (group.arrivals.get_next_time() < std::min(now, end_time)) {
-        Session& session = group.sessions[group.next_session_index++ % group.sessions.size()];
-        session.send_read(group.arrivals.take_arrival(state.random));
-      }
+      if (group.arrivals.get_next_time() < std::min(now, end_time)) group.send_next_read(state);
       next_send_time = std::min(next_send_time, group.arrivals.get_next_time());
     }
     if (next_send_time >= end_time) {
@@ -281,7 +308,7 @@ void run_reader(Context& context, const std::vector<ReadStream>& streams, Random
       }
       timeout_check_time = now + kTimeoutCheckInterval;
     }
-    state.poller.poll_channels(std::min(next_send_time - context.options.spin_time, batch_time));
+    state.poller.poll_channels(std::min(next_send_time - spin_time, batch_time));
   }
   state.publish_batch();
 }

@@ -6,7 +6,7 @@
 
 namespace fstore::bench {
 
-// Sessions that share one request rate.
+// Sessions that share one request rate. A stream of new connections adds sessions as it needs them.
 struct ReadStream {
   history::Traffic traffic = history::Traffic::kShop;
   uint32_t node = 0;

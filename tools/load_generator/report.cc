@@ -43,16 +43,19 @@ std::string format_latencies(const json::value& statistics) {
   }
   for (const auto& [name, field] : {std::pair{"  within 25 ms of an adoption", "reads_near_adoption"},
                                     {"  the same, 300 ms later", "reads_between_adoptions"},
+                                    {"  with LATEST", "latest_reads"},
+                                    {"  on a new connection", "first_reads"},
                                     {"reads of the burst merchant", "burst_reads"},
                                     {"reads of roaming sessions", "roaming_reads"},
                                     {"writes", "writes"},
+                                    {"  read and ROW.CAS", "cas_writes"},
                                     {"writes of the burst merchant", "burst_writes"},
                                     {"schema changes", "schema_changes"},
                                     {"acknowledged to visible", "lag"},
                                     {"generator send delay", "send_delay"}}) {
     text += format_latency_row(name, statistics.at(field));
   }
-  return text;
+  return text + fmt::format("read p99 of the worst second: {:.3f} ms\n", get_number(statistics, "worst_second_p99_ms"));
 }
 
 std::string format_nodes(const json::value& statistics) {

@@ -6,7 +6,6 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <boost/math/statistics/linear_regression.hpp>
-#include <numeric>
 
 namespace fstore::bench {
 namespace {
@@ -24,6 +23,11 @@ constexpr size_t kMaxUnseenWriteCount = 1'000'000;  // Per node.
 constexpr std::array<std::string_view, 7> kSeriesFields = {
     "applied_position",       "checkpoint_id",        "staleness_ms",          "table_count",
     "reads_store_miss_total", "store_requests_total", "store_bytes_read_total"};
+
+// Whether such a read is part of the report's `reads`.
+bool is_shop_read(Traffic traffic) {
+  return traffic == Traffic::kShop || traffic == Traffic::kNewConnection || traffic == Traffic::kCompareAndSet;
+}
 
 double convert_to_ms(Duration duration) { return std::round(static_cast<double>(duration.count()) / 1e3) / 1e3; }
 
@@ -77,9 +81,7 @@ void RequestStatistics::record_request(Outcome outcome, Duration elapsed, Durati
   ++outcome_counts.at(static_cast<size_t>(outcome));
 }
 
-uint64_t RequestStatistics::count_failures() const {
-  return std::reduce(outcome_counts.begin() + static_cast<size_t>(Outcome::kBehind), outcome_counts.end());
-}
+uint64_t RequestStatistics::count_failures() const { return failure_time.get_count(); }
 
 Statistics::Statistics(const Context& context, const Monitor& monitor)
     : context_(context),
@@ -97,11 +99,12 @@ Statistics::Bucket& Statistics::get_bucket(TimePoint time) {
 }
 
 void Statistics::add_event(const history::Event& event) {
-  if (const auto* read = std::get_if<history::Read>(&event); read != nullptr && read->traffic <= Traffic::kRoaming) {
+  if (const auto* read = std::get_if<history::Read>(&event); read != nullptr) {
+    if (read->traffic == Traffic::kVerification || read->traffic == Traffic::kLoad) return;
     get_bucket(read->receive_time)
-        .reads.push_back(
-            {read->intended_time, read->receive_time, read->position, read->node, read->outcome, read->traffic});
-    if (read->traffic != Traffic::kShop) return;
+        .reads.push_back({read->intended_time, read->receive_time, read->position, read->node, read->outcome,
+                          read->traffic, read->is_latest});
+    if (!is_shop_read(read->traffic)) return;
     if (is_measured(read->intended_time)) send_delay_.record_duration(read->send_time - read->intended_time);
     detect_adoption(*read);
   } else if (const auto* write = std::get_if<history::WriteResult>(&event)) {
@@ -148,6 +151,9 @@ void Statistics::count_write(const history::WriteResult& write) {
   if (is_measured(write.intended_time)) {
     RequestStatistics& requests = write.is_schema_change ? schema_changes_ : writes_[write.traffic];
     requests.record_request(write.outcome, elapsed, options.write_timeout);
+    if (write.traffic == Traffic::kCompareAndSet) {
+      writes_[Traffic::kShop].record_request(write.outcome, elapsed, options.write_timeout);
+    }
   }
   if (write.outcome != Outcome::kOk) return;
   longest_write_outage_ = std::max(longest_write_outage_, write.receive_time - last_commit_time_);
@@ -165,8 +171,8 @@ void Statistics::count_read(const ReadSample& read) {
   const Duration elapsed = read.receive_time - read.intended_time;
   const Duration timeout = context_.options.read_timeout;
   const bool is_counted = is_measured(read.intended_time);
-  if (is_counted) reads_[read.traffic].record_request(read.outcome, elapsed, timeout);
-  if (read.traffic != Traffic::kShop) return;
+  if (is_counted && read.traffic != Traffic::kShop) reads_[read.traffic].record_request(read.outcome, elapsed, timeout);
+  if (!is_shop_read(read.traffic)) return;
 
   Node& node = nodes_[read.node];
   current_reads_.record_request(read.outcome, elapsed, timeout);
@@ -181,6 +187,8 @@ void Statistics::count_read(const ReadSample& read) {
   }
   if (!is_counted) return;
 
+  reads_[Traffic::kShop].record_request(read.outcome, elapsed, timeout);
+  if (read.is_latest) latest_reads_.record_request(read.outcome, elapsed, timeout);
   node.reads.record_request(read.outcome, elapsed, timeout);
   while (node.adoption_times.size() > 1 && node.adoption_times.front() < read.receive_time - 2 * timeout) {
     node.adoption_times.pop_front();
@@ -210,6 +218,7 @@ void Statistics::finish_second() {
                current_writes_.count_failures(), convert_to_ms(current_writes_.latency.get_percentile(99)),
                convert_to_ms(current_lag_.get_percentile(99)));
   }
+  if (second > 0) worst_second_p99_ = std::max(worst_second_p99_, current_reads_.latency.get_percentile(99));
   json::object point = describe_second(std::exchange(current_reads_, {}), std::exchange(current_lag_, {}));
   point["second"] = second;
   point["writes"] = current_writes_.latency.get_count();
@@ -290,11 +299,15 @@ json::object Statistics::finish_report() {
   lag["slope_ms_per_second"] = steepest_slope;
   return {{"seconds", seconds},
           {"reads", describe_requests(reads_[Traffic::kShop], seconds)},
+          {"worst_second_p99_ms", convert_to_ms(worst_second_p99_)},
+          {"latest_reads", describe_requests(latest_reads_, seconds)},
+          {"first_reads", describe_requests(reads_[Traffic::kNewConnection], seconds)},
           {"reads_near_adoption", describe_histogram(adoption_latency_)},
           {"reads_between_adoptions", describe_histogram(control_latency_)},
           {"burst_reads", describe_requests(reads_[Traffic::kBurst], seconds)},
           {"roaming_reads", describe_requests(reads_[Traffic::kRoaming], seconds)},
           {"writes", describe_requests(writes_[Traffic::kShop], seconds)},
+          {"cas_writes", describe_requests(writes_[Traffic::kCompareAndSet], seconds)},
           {"burst_writes", describe_requests(writes_[Traffic::kBurst], seconds)},
           {"schema_changes", describe_requests(schema_changes_, seconds)},
           {"lag", std::move(lag)},

@@ -46,6 +46,7 @@ class Statistics {
     uint32_t node = 0;
     history::Outcome outcome = history::Outcome::kOk;
     history::Traffic traffic = history::Traffic::kShop;
+    bool is_latest = false;
   };
 
   struct Bucket {
@@ -98,6 +99,7 @@ class Statistics {
 
   std::map<history::Traffic, RequestStatistics> reads_;
   std::map<history::Traffic, RequestStatistics> writes_;
+  RequestStatistics latest_reads_;
   RequestStatistics schema_changes_;
   RequestStatistics current_reads_;
   RequestStatistics current_writes_;
@@ -110,6 +112,7 @@ class Statistics {
   history::Position acknowledged_position_ = 0;
   TimePoint last_commit_time_;
   Duration longest_write_outage_{};
+  Duration worst_second_p99_{};
 
   std::vector<NodeStatus> first_statuses_;  // At the start of the measurement.
   std::vector<NodeStatus> last_statuses_;

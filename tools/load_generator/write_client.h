@@ -23,7 +23,11 @@ class WriteClient {
   ~WriteClient();
 
   // Generates a new value for each put. Every write completes, at the latest after the write timeout.
-  void send_write(std::vector<history::Operation> operations, history::Traffic traffic, TimePoint intended_time);
+  void send_write(std::vector<history::Operation> operations, history::Traffic traffic, TimePoint intended_time,
+                  std::optional<std::string_view> expected_value = {});
+  // Reads `row` from a node that serves reads, and then replaces the returned value with ROW.CAS. If the read fails,
+  // the write completes with Outcome::kNotSent.
+  void send_compare_and_set(history::Row row, TimePoint intended_time);
   // Waits for I/O until `deadline`, and returns the writes that have completed.
   std::vector<CompletedWrite> poll_writes(TimePoint deadline);
 
@@ -34,6 +38,7 @@ class WriteClient {
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 
  private:
+  class ReadChannel;
   class WriteChannel;
 
   WriteChannel* find_channel();
@@ -46,12 +51,14 @@ class WriteClient {
   ValueGenerator values_;
   Poller poller_;
   std::vector<std::vector<std::unique_ptr<WriteChannel>>> channels_;  // Indexed by node.
+  std::vector<std::unique_ptr<ReadChannel>> read_channels_;
   std::vector<CompletedWrite> completed_writes_;
 
   uint32_t primary_node_ = 0;
   TimePoint redirect_expiry_time_;  // Until then, a READONLY redirect overrides the monitor.
   TimePoint maintenance_time_;
   size_t next_channel_index_ = 0;
+  size_t next_read_channel_index_ = 0;
   uint64_t next_write_id_ = 1;
   uint64_t next_connection_id_ = 1;
   size_t pending_count_ = 0;

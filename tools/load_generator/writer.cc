@@ -36,6 +36,7 @@ class Writer {
     ArrivalProcess schema_changes(options_.schema_change_rate, schedule.start_time, random_);
     ArrivalProcess burst_writes(options_.write_rate * options_.burst_write_factor,
                                 schedule.measurement_start_time + options_.burst_delay, random_);
+    for (uint32_t index = 0; index < options_.cas_client_count; ++index) update_contended_row();
     while (true) {
       ArrivalProcess& next = *std::ranges::min({&shop_writes, &schema_changes, &burst_writes}, {},
                                                [](const ArrivalProcess* process) { return process->get_next_time(); });
@@ -56,9 +57,16 @@ class Writer {
   }
 
  private:
-  uint32_t draw_present_merchant(Traffic traffic, TimePoint time) {
+  // Each client of --cas-clients repeats this as soon as its previous ROW.CAS has a result.
+  void update_contended_row() {
+    const TimePoint now = BootClock::now();
+    if (now >= context_.schedule.end_time.load()) return;
+    client_.send_compare_and_set({dataset_.get_merchants_by_rank().front() * kTablesPerMerchant, 0}, now);
+  }
+
+  uint32_t draw_present_merchant(Traffic traffic, TimePoint time, bool is_scattered) {
     while (true) {
-      const uint32_t merchant = options_.has_scattered_writes && traffic == Traffic::kShop
+      const uint32_t merchant = is_scattered
                                     ? static_cast<uint32_t>(random_.draw_below(dataset_.get_merchant_count()))
                                     : dataset_.draw_merchant(random_, time - context_.schedule.start_time, traffic);
       if (is_present_[merchant]) return merchant;
@@ -76,10 +84,15 @@ class Writer {
     if (options_.writes_tables_in_turn && traffic == Traffic::kShop) {
       return client_.send_write({draw_update_of_next_table()}, traffic, intended_time);
     }
-    const uint32_t merchant = draw_present_merchant(traffic, intended_time);
+    const bool is_scattered = traffic == Traffic::kShop && random_.draw_with_percent(options_.scattered_write_percent);
+    const uint32_t merchant = draw_present_merchant(traffic, intended_time, is_scattered);
+    const auto draw_operation = [&] { return dataset_.draw_row_write(random_, merchant, next_keys_, is_scattered); };
+    if (is_scattered && random_.draw_with_percent(options_.cas_percent)) {
+      return client_.send_compare_and_set(draw_operation().row, intended_time);
+    }
     std::vector<Operation> operations(random_.draw_with_percent(options_.transaction_percent) ? kTransactionRowCount
                                                                                               : 1);
-    std::ranges::generate(operations, [&] { return dataset_.draw_row_write(random_, merchant, next_keys_); });
+    std::ranges::generate(operations, draw_operation);
     client_.send_write(std::move(operations), traffic, intended_time);
   }
 
@@ -123,6 +136,8 @@ class Writer {
       pending_drop_count_ -= is_create ? 0 : 1;
       is_present_[merchant] = is_create == is_applied;
       (is_present_[merchant] ? droppable_merchants_ : creatable_merchants_).push_back(merchant);
+    } else if (write.result.traffic == Traffic::kCompareAndSet) {
+      if (options_.cas_client_count > 0) update_contended_row();
     } else if (outcome == Outcome::kOk) {
       for (const auto& [kind, row] : write.operations) {
         if (row.key >= dataset_.get_row_count(row.table)) {

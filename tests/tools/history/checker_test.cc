@@ -97,6 +97,30 @@ TEST_F(CheckerTest, DetectsAValueFromAnotherPosition) {
   expect_violation(Check::kSnapshotConsistency, make_get(20, 3, 21));
 }
 
+TEST_F(CheckerTest, ChecksTheOutcomeOfEachCompareAndSet) {
+  const auto check_outcome = [&](KeyNumber key, ValueHash expected, Outcome outcome, Position position) {
+    finish_write(send_write({{OperationKind::kExpect, {kTable, key, expected}}, make_put(key, 99)}), outcome, position);
+    return take_violations();
+  };
+  EXPECT_THAT(check_outcome(1, 11, Outcome::kConflict, 20), IsEmpty());
+  EXPECT_THAT(check_outcome(1, kNil, Outcome::kConflict, 20), IsEmpty());
+  EXPECT_THAT(check_outcome(1, 21, Outcome::kConflict, 20), ElementsAre(Check::kLogOrder));
+  // The row had another value at position 19, but position 20 was acknowledged before the request.
+  EXPECT_THAT(check_outcome(1, 21, Outcome::kConflict, 19), ElementsAre(Check::kLogOrder));
+  expect_valid(make_get(20, 1, 21));
+
+  EXPECT_THAT(check_outcome(1, 21, Outcome::kOk, 21), IsEmpty());
+  EXPECT_THAT(check_outcome(3, kNil, Outcome::kOk, 22), IsEmpty());
+  expect_valid(make_get(22, 1, 99));
+  EXPECT_THAT(check_outcome(1, 21, Outcome::kOk, 23), ElementsAre(Check::kLogOrder));
+  EXPECT_THAT(check_outcome(2, kNil, Outcome::kOk, 24), ElementsAre(Check::kLogOrder));
+
+  finish_write(send_write({make_put(2, 42)}), Outcome::kTimeout);
+  EXPECT_THAT(check_outcome(2, 99, Outcome::kConflict, 25), IsEmpty());
+  finish_write(send_write({make_put(1, 41)}), Outcome::kConflict, 25);
+  EXPECT_THAT(take_violations(), ElementsAre(Check::kLogOrder));
+}
+
 TEST_F(CheckerTest, DetectsAMultiGetThatMixesTwoStates) {
   expect_violation(Check::kSnapshotConsistency,
                    {.kind = ReadKind::kMultiGet, .position = 20, .rows = {{kTable, 1, 21}, {kTable, 2, 12}}});
