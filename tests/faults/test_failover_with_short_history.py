@@ -2,14 +2,11 @@
 
 import time
 
-import pytest
-
 from harness.waiting import wait_until
 
 TAKEOVER_TIMEOUT_S = 12
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each new version of the root counts as progress")
 def test_age_updates_do_not_postpone_takeover(cluster):
     cluster.node_environment["FSTORE_CREATE_HISTORY"] = "24s"
     primary = cluster.start_primary(use_proxies=True)

@@ -22,7 +22,6 @@ def test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary(cl
     assert primary.has_info(role="primary", term=1)
 
 
-@pytest.mark.xfail(reason="without a third node, neither knows which is isolated", strict=False)
 def test_isolated_primary_does_not_take_the_role_back_from_the_only_other_node(cluster):
     isolated = cluster.start_primary(use_proxies=True, failover_timeout="500ms")
     successor = cluster.start_follower(use_proxies=True, promotable=True, failover_timeout="500ms")

@@ -145,15 +145,7 @@ def test_successor_of_a_stopping_primary_claims_its_term_without_a_listing(clust
     follower.wait_until_primary()
 
 
-@pytest.mark.parametrize(
-    "directory",
-    [
-        "/log/",
-        pytest.param(
-            "/checkpoints/", marks=pytest.mark.xfail(reason="only the log is listed before the claim", strict=False)
-        ),
-    ],
-)
+@pytest.mark.parametrize("directory", ["/log/", "/checkpoints/"])
 def test_promotion_deposes_no_primary_while_listings_fail(cluster, directory):
     client = cluster.start_primary().connect()
     follower = cluster.start_follower(promotable=True)

@@ -30,7 +30,6 @@ class DelayingHandler(GateRequestHandler):
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(raises=AssertionError, reason="the repeated claim does not suspend the writes again")
 def test_repeated_claim_leaves_no_write_indeterminate(cluster):
     cluster.start_store("s3")
     primary = cluster.start_primary(checkpoint_interval="400ms")

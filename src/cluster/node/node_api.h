@@ -80,6 +80,8 @@ class NodeApi {
                                            TimePoint start_time) = 0;
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
+  // A client or a router has asked for the primary, which shows that this node is not isolated.
+  virtual void record_client_contact() {}
   virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;
   // It may never complete.
   virtual Future<PurgeReply> submit_purge_request(PurgeRequest request) = 0;

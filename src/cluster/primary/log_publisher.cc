@@ -10,8 +10,6 @@ constexpr size_t kMaxRecentBytes = 32 * kMiB;
 constexpr size_t kMaxRecentSegmentCount = 4096;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
-constexpr Duration kMinReportedUploadStall = 3s;
-constexpr Duration kMinReportedReadFailure = 500ms;
 // Longer than an attempt that gets no reply.
 constexpr Duration kMaxReportedReadFailureAge = 30s;
 
@@ -35,12 +33,6 @@ void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel, SharedBytes 
   tasks_.spawn(serve_subscriber(std::move(channel), std::move(first_message)));
 }
 
-bool LogPublisher::has_subscriber(std::string_view address) const {
-  return std::ranges::any_of(subscribers_, [&](const auto& subscriber) {
-    return subscriber->is_streaming() && subscriber->address == address;
-  });
-}
-
 std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
   std::vector<SubscriberInfo> subscribers;
   for (const auto& subscriber : subscribers_) {
@@ -51,7 +43,13 @@ std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
   return subscribers;
 }
 
+void LogPublisher::record_log_write(Duration duration) {
+  log_write_duration_ = duration;
+  coordinator_.record_log_write(duration);
+}
+
 void LogPublisher::publish_segment(const Segment& segment) {
+  progress_time_ = get_current_time();
   recent_segments_.push_back(segment.bytes);
   recent_bytes_ += segment.bytes->size();
   end_sequence_ = segment.header.slot.sequence + 1;
@@ -114,9 +112,7 @@ void LogPublisher::handle_message(Subscriber& subscriber, const Probe& probe) {
 }
 
 void LogPublisher::handle_message(Subscriber& subscriber, const SwitchoverRequest& /*request*/) {
-  if (!subscriber.is_streaming()) return;
-  switchover_request_time_ = get_current_time();
-  switchover_requested_.notify_all();
+  if (subscriber.is_streaming()) switchover_request_time_ = get_current_time();
 }
 
 // A sender that is not streaming may belong to a duplicate of the database.
@@ -138,29 +134,6 @@ Task<> LogPublisher::send_heartbeats() {
       subscriber->send_message(heartbeat);
       send_updates(*subscriber);
     }
-    report_upload_stall();
-    report_read_failures();
-  }
-}
-
-void LogPublisher::report_upload_stall() {
-  const std::optional<UploadStall> stall = replica_.errors.find_upload_stall();
-  if (!stall || stall->duration < kMinReportedUploadStall) return;
-  const StalledUpload message{term_, static_cast<uint64_t>(to_milliseconds(stall->duration)), stall->byte_count,
-                              stall->is_pack};
-  for (const auto& subscriber : subscribers_) subscriber->send_message(message);
-}
-
-void LogPublisher::report_read_failures() {
-  for (const ReadFailure& failure : replica_.store.list_read_failures()) {
-    if (!FailedRead::is_reportable(failure.key) || failure.last_time - failure.first_time < kMinReportedReadFailure ||
-        get_current_time() - failure.last_time > kMaxReportedReadFailureAge) {
-      continue;
-    }
-    const auto [offset, length] = failure.range.value_or(ByteRange());
-    const FailedRead message{
-        term_, failure.key, offset, length, get_age_ms(failure.first_time), get_age_ms(failure.last_time)};
-    for (const auto& subscriber : subscribers_) subscriber->send_message(message);
   }
 }
 
@@ -174,9 +147,29 @@ Task<> LogPublisher::send_roots() {
 
 Heartbeat LogPublisher::make_heartbeat() const {
   Heartbeat heartbeat{term_, get_age_ms(replica_.roots.get_last_read_time())};
-  if (const std::optional<PendingLogWrite> write = writer_ != nullptr ? writer_->get_oldest_write() : pending_seal_) {
-    heartbeat.pending_write_ms = get_age_ms(write->start_time);
-    heartbeat.pending_write_bytes = write->byte_count;
+  heartbeat.last_commit_ms = to_milliseconds(log_write_duration_);
+  if (writer_ == nullptr) {
+    heartbeat.commit_stall_ms = get_age_ms(progress_time_);
+  } else if (const std::optional<PendingLogWrite> write = writer_->get_oldest_write()) {
+    heartbeat.commit_stall_ms = get_age_ms(std::max(write->start_time, progress_time_));
+    heartbeat.commit_bytes = write->byte_count;
+  }
+  if (const std::optional<UploadStall> stall = replica_.errors.find_upload_stall()) {
+    heartbeat.checkpoint_stall_ms = get_age_ms(get_current_time() - stall->duration);
+    heartbeat.checkpoint_bytes = stall->byte_count;
+  }
+  Duration longest{};
+  for (const ReadFailure& failure : replica_.store.list_read_failures()) {
+    if (!Heartbeat::is_reportable_key(failure.key) || failure.last_time - failure.first_time <= longest ||
+        get_current_time() - failure.last_time > kMaxReportedReadFailureAge) {
+      continue;
+    }
+    longest = failure.last_time - failure.first_time;
+    heartbeat.read_key = failure.key;
+    heartbeat.read_offset = failure.range.value_or(ByteRange()).offset;
+    heartbeat.read_length = failure.range.value_or(ByteRange()).length;
+    heartbeat.first_read_age_ms = get_age_ms(failure.first_time);
+    heartbeat.last_read_age_ms = get_age_ms(failure.last_time);
   }
   return heartbeat;
 }

@@ -22,13 +22,10 @@ class LogPublisher {
   LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term, const MembershipOptions& membership);
 
   void add_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message);
-  // These two count only subscribers whose stream has started, which excludes those that use a copy of the store.
-  [[nodiscard]] bool has_subscriber(std::string_view address) const;
+  // Only those whose stream has started, which excludes those that use a copy of the store.
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
   // When a subscriber whose stream has started last sent a probe.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
-  // The seal that the takeover is writing, for the heartbeats.
-  std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
   // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
   void start_term(const LogWriter& writer, TermVerifier& verifier) {
     writer_ = &writer;
@@ -36,9 +33,8 @@ class LogPublisher {
   }
   CacheCoordinator& get_cache_coordinator() { return coordinator_; }
   void publish_segment(const Segment& segment);
-  // These three are for WriteSuspension.
+  void record_log_write(Duration duration);
   [[nodiscard]] TimePoint get_switchover_request_time() const { return switchover_request_time_; }
-  Signal& get_switchover_signal() { return switchover_requested_; }
   void announce_suspended_writes(bool is_stopping);
 
  private:
@@ -74,8 +70,6 @@ class LogPublisher {
   }
   Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
-  void report_upload_stall();
-  void report_read_failures();
   Task<> send_roots();
   [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);
@@ -83,7 +77,8 @@ class LogPublisher {
   Replica replica_;
   ChallengeResponder& responder_;
   Term term_;
-  std::optional<PendingLogWrite> pending_seal_;
+  TimePoint progress_time_ = get_current_time();  // When the takeover began, or the last segment committed.
+  Duration log_write_duration_{};
   const LogWriter* writer_ = nullptr;
   TermVerifier* verifier_ = nullptr;
   std::deque<SharedBytes> recent_segments_;
@@ -91,7 +86,6 @@ class LogPublisher {
   size_t recent_bytes_ = 0;
   TimePoint probe_time_ = kDistantPast;
   TimePoint switchover_request_time_ = kDistantPast;
-  Signal switchover_requested_;
   CacheCoordinator coordinator_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
   TaskGroup tasks_;

@@ -3,19 +3,37 @@
 #include <algorithm>
 
 #include "cluster/primary/lease_expiry.h"
-#include "cluster/primary/liveness.h"
 #include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
 
 namespace fstore {
 namespace {
 constexpr Duration kCutPollInterval = 10ms;
-constexpr Duration kSealTimeout = 3s;
+constexpr Duration kSealPollInterval = 10ms;
 // A starting node reads this many in under 30 s with the latency of S3.
 constexpr uint64_t kMaxTailSegmentCount = 40'000;
 // A cut comes early when the active memtable takes this fraction of the overlay limit.
 constexpr size_t kEarlyCutDivisor = 4;
 // The same for the estimate that the shares of the overlay count, which can be far higher.
 constexpr size_t kEstimatedEarlyCutDivisor = 2;
+
+// Returns the sequence of the seal, which is in `slot` or later. It does not resume if that slot may have been
+// collected.
+Task<uint64_t> find_seal(const Replica& replica, LogSlot slot) {
+  while (true) {
+    const Result<StoredObject> object =
+        co_await read_log_object(replica.store, *replica.roots.get_newest_root(), slot, Priority::kControl);
+    if (object && decode_object<Seal>(*object->body)) {
+      const Result<StoredRoot> stored = co_await replica.roots.read_root();
+      if (stored && stored->root.get_oldest_log_slot().sequence <= slot.sequence) co_return slot.sequence;
+    } else if (object && decode_segment(object->body)) {
+      ++slot.sequence;
+      continue;
+    }
+    co_await sleep_for(kSealPollInterval);
+  }
+}
+
 }  // namespace
 
 Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
@@ -24,13 +42,12 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
     : replica_(replica),
       options_(options),
       term_(leadership.root.root.term),
-      predecessor_address_(leadership.predecessor_address),
       publisher_(publisher),
       checkpoint_executor_(checkpoint_executor),
       writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
               leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
-               [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); },
+               [this](Duration duration) { publisher_.record_log_write(duration); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
                [] { return get_wall_time_ms(); }, [this](uint64_t sequence) { return confirm_term(sequence); }}),
       verifier_(replica, term_, writer_),
@@ -44,12 +61,11 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   writer_.set_gap_length(leadership.root.root.choose_term_gap_length(leadership.log_end.position, get_wall_time_ms()));
   publisher_.start_term(writer_, verifier_);
   // The first segment marks the start of the term even if the store loses or overwrites the seal.
-  if (!predecessor_address_.empty()) writer_.request_segment();
+  if (!leadership.predecessor_address.empty()) writer_.request_segment();
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(replica_.roots.repair_damaged_roots());
   tasks_.spawn(schedule_cuts());
-  tasks_.spawn(answer_liveness_requests(replica_.store, term_, writer_, publisher_));
   tasks_.spawn(expire_leases(replica_, sequencer_));
   tasks_.spawn(publish_ending_leases(replica_, term_, sequencer_, feedback_->ending_leases));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
@@ -69,11 +85,9 @@ bool Primary::is_log_tail_full() const {
   return writer_.get_committed_sequence() >= replica_.roots.get_newest_root()->get_log_floor() + kMaxTailSegmentCount;
 }
 
-Task<> Primary::wait_until_deposed() {
-  co_await deposed_.wait_for_change(0);
-  if (publisher_.get_switchover_request_time() == kDistantPast || !sequencer_.has_unanswered_writes()) co_return;
-  write_suspension_.end_term();
-  const TimePoint deadline = get_current_time() + kSealTimeout;
+Task<> Primary::decide_writes_in_flight() {
+  if (!sequencer_.has_unanswered_writes()) co_return;
+  const TimePoint deadline = get_current_time() + options_.write_timeout;
   TaskGroup tasks;
   Future<uint64_t> seal = tasks.spawn(find_seal(replica_, {term_, writer_.get_committed_sequence()}));
   co_await seal.wait_until_ready(deadline);
@@ -126,17 +140,15 @@ Task<> Primary::schedule_cuts() {
     const TimePoint now = get_current_time();
     // Until a term has a checkpoint, every cold start reads the seals before it, one after the other.
     const bool is_term_uncut = last_cut.next_slot.term < term_;
-    const bool is_keepalive_due =
-        now - last_commit_time_ >= options_.keepalive_interval && !publisher_.has_subscriber(predecessor_address_);
     const bool is_busy = writer_.has_uncommitted_cut() ||
                          last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
     const bool is_idle = writer_.get_appended_position() == last_cut.position &&
                          snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
-    if (is_busy || (is_idle && !is_term_uncut && !is_keepalive_due)) continue;
+    if (is_busy || (is_idle && !is_term_uncut)) continue;
     // An export waits for a checkpoint that has its lease, which reserved a block of table ids.
     const bool has_new_lease =
         snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
-    if (now >= due_time || is_keepalive_due || has_new_lease ||
+    if (now >= due_time || has_new_lease ||
         writer_.get_committed_sequence() >= last_cut.next_slot.sequence + kMaxTailSegmentCount / kEarlyCutDivisor ||
         sequencer_.get_sequenced_bytes() - cut_bytes >= options_.overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {

@@ -6,7 +6,6 @@
 #include "cluster/primary/full_store_recovery.h"
 #include "cluster/primary/log_publisher.h"
 #include "cluster/primary/sequencer.h"
-#include "cluster/primary/switchover.h"
 #include "cluster/primary/takeover.h"
 
 namespace fstore {
@@ -16,9 +15,6 @@ struct PrimaryOptions {
   // The memory of the rows that are not yet in an adopted checkpoint. See OverlayShares.
   size_t overlay_limit_bytes = 256 * kMiB;
   CheckpointOptions checkpoint;
-  // A log that is idle for this long gets a cut, unless the previous primary is subscribed. The node sets it
-  // after a partition has caused a takeover.
-  Duration keepalive_interval = Duration::max();
 };
 
 // The primary role for one term. It runs on the control executor, apart from its checkpointer.
@@ -28,17 +24,18 @@ class Primary {
   Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
           TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor, uint64_t random_seed);
 
-  [[nodiscard]] Term get_term() const { return term_; }
   Sequencer& get_sequencer() { return sequencer_; }
-  WriteSuspension& get_write_suspension() { return write_suspension_; }
-  [[nodiscard]] const WriteSuspension& get_write_suspension() const { return write_suspension_; }
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
   // If true, the log after the checkpoint has as many segments as a starting node can read in time.
   [[nodiscard]] bool is_log_tail_full() const;
-  // Resumes when another node has taken over. After a planned switchover, it first learns which writes committed.
-  Task<> wait_until_deposed();
+  // Commits a segment, even an empty one.
+  void advance_log() { writer_.request_segment(); }
+  // Resumes when another node has taken over.
+  Task<> wait_until_deposed() { co_await deposed_.wait_for_change(0); }
+  // May follow that. It tries for up to the write timeout to learn which writes precede the successor's seal.
+  Task<> decide_writes_in_flight();
   // Replies to all writes and stops the checkpointer. Only destruction may follow.
   void step_down();
 
@@ -52,7 +49,6 @@ class Primary {
   Replica replica_;
   PrimaryOptions options_;
   Term term_;
-  std::string predecessor_address_;
   LogPublisher& publisher_;
   Executor& checkpoint_executor_;
   TimePoint last_commit_time_ = get_current_time();
@@ -63,7 +59,6 @@ class Primary {
   TermVerifier verifier_;
   std::shared_ptr<CheckpointFeedback> feedback_;
   Sequencer sequencer_;
-  WriteSuspension write_suspension_{sequencer_, publisher_};
   FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;
   TaskGroup tasks_;

@@ -13,6 +13,10 @@ constexpr int kSlowProofPauseFactor = 4;
 constexpr Duration kMaxSlowProofPause = 5s;
 constexpr Duration kStreamCheckInterval = 25ms;
 constexpr Duration kRootPollInterval = 500ms;
+// Each proof from the store costs a listing. They become rarer once there has been neither a primary nor a new segment
+// for this long, but still keep staleness under a second. A waiting read gets one at once.
+constexpr Duration kIdleDelay = 5s;
+constexpr Duration kIdleProofInterval = 600ms;
 }  // namespace
 
 Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
@@ -51,6 +55,8 @@ Task<> Follower::fall_back_to_store() {
     return proof_time != kDistantPast && get_current_time() < std::max(proof_time + kMaxStreamProofAge, pause_end_time);
   };
   bool was_proof_slow = false;
+  LogSlot free_slot;
+  TimePoint advance_time = get_current_time();
   while (true) {
     TimePoint proof_time = get_current_time();
     TaskGroup tasks;
@@ -64,6 +70,7 @@ Task<> Follower::fall_back_to_store() {
     if (end.is_ready()) {
       const LogEnd log_end = end.take_value();
       proof_time = log_end.time;
+      if (std::exchange(free_slot, log_end.free_slot) != log_end.free_slot) advance_time = proof_time;
       replica_.engine.certify_freshness(log_end.get_freshness());
     }
     replica_.errors.mark_started();
@@ -73,7 +80,8 @@ Task<> Follower::fall_back_to_store() {
     // One slow proof may have met an outage that has ended, so it is repeated at once.
     if (!std::exchange(was_proof_slow, is_proof_slow) && is_proof_slow) continue;
     if (is_proof_slow) pause_end_time = get_current_time() + std::min(kSlowProofPauseFactor * age, kMaxSlowProofPause);
-    co_await replica_.freshness.wait_until_due(proof_time);
+    const bool is_idle = proof_time - std::max(advance_time, get_primary_contact().heartbeat_time) > kIdleDelay;
+    co_await replica_.freshness.wait_until_due(proof_time, is_idle ? kIdleProofInterval : kProbeInterval);
     while (is_stream_healthy()) co_await sleep_for(kStreamCheckInterval);
   }
 }

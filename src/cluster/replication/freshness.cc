@@ -11,13 +11,13 @@ void FreshnessSchedule::request_proof(TimePoint time) {
   }
 }
 
-Task<bool> FreshnessSchedule::wait_until_due(TimePoint previous_time) {
+Task<bool> FreshnessSchedule::wait_until_due(TimePoint previous_time, Duration interval) {
   co_await sleep_until(previous_time + kMinProbeSpacing);
   while (true) {
     const uint64_t generation = requested_.get_generation();
     if (requested_time_.load() > previous_time) co_return true;
-    if (get_current_time() >= previous_time + kProbeInterval) co_return false;
-    co_await requested_.wait_for_change(generation, previous_time + kProbeInterval);
+    if (get_current_time() >= previous_time + interval) co_return false;
+    co_await requested_.wait_for_change(generation, previous_time + interval);
   }
 }
 

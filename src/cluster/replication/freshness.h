@@ -19,7 +19,7 @@ class FreshnessSchedule {
   void request_proof(TimePoint time);
 
   // Resumes when the proof after the one started at `previous_time` is due. Returns true if a read is waiting for it.
-  Task<bool> wait_until_due(TimePoint previous_time);
+  Task<bool> wait_until_due(TimePoint previous_time, Duration interval = kProbeInterval);
   // Calls `send_probe` whenever a proof is due, without waiting for replies.
   Task<> send_probes(absl::AnyInvocable<void(const Probe&)> send_probe);
 

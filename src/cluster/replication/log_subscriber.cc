@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kReconnectDelay = 50ms;
+// A connection that fails within this time of a heartbeat was refused or reset, since all timeouts are longer.
+constexpr Duration kMaxExitDelay = 500ms;
 // Each attempt makes the primary of another database write an object.
 constexpr Duration kMaxForeignReconnectDelay = 30s;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
@@ -31,8 +33,7 @@ Task<> LogSubscriber::run() {
       if (stream_ != nullptr && stream_->primary.accepts_message(SuccessorReport::kType))
         stream_->channel.send_message(encode_message(SuccessorReport{term}));
       connection.cancel_all();
-      contact_.is_connected = false;
-      contact_.refusal_time = kDistantPast;
+      contact_ = {term};
       verifier_.begin_term(term);
       connection.spawn(follow_primary(root->primary_address));
     }
@@ -43,11 +44,15 @@ Task<> LogSubscriber::run() {
 Task<> LogSubscriber::follow_primary(std::string address) {
   Backoff foreign_backoff(2 * kReconnectDelay, kMaxForeignReconnectDelay);
   for (Duration delay = kReconnectDelay;; co_await sleep_for(delay)) {
-    const Result<std::unique_ptr<Channel>> channel =
-        co_await transport_.connect(address, get_current_time() + kConnectTimeout);
+    const TimePoint start_time = get_current_time();
+    const Result<std::unique_ptr<Channel>> channel = co_await transport_.connect(address, start_time + kConnectTimeout);
     Status status = channel.map([](const auto& /*channel*/) {});
     if (channel) status = co_await receive_stream(**channel);
-    if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
+    if (const TimePoint now = get_current_time(); has_error_code(status, ErrorCode::kPermissionDenied)) {
+      contact_.rejection_time = now;
+    } else if (!contact_.is_connected && !contact_.exit_time && now - contact_.heartbeat_time < kMaxExitDelay) {
+      contact_.exit_time = now;
+    }
     replica_.membership.observe_connection_failure();
     // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
     const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
@@ -57,9 +62,10 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     if (!is_foreign) foreign_backoff.reset();
     delay = is_foreign ? foreign_backoff.take_delay(get_current_time()) : kReconnectDelay;
     if (std::exchange(contact_.is_connected, false)) {
+      if (!is_lagging) delay -= std::min(delay, get_current_time() - start_time);
       spdlog::log(is_lagging ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}",
                   address, status.error().message);
-    } else if (contact_.failed_connection_count++ % 200 == 0 || delay >= kMaxForeignReconnectDelay / 2) {
+    } else if (failed_connection_count_++ % 200 == 0 || delay >= kMaxForeignReconnectDelay / 2) {
       spdlog::warn("no replication stream from {}: {}", address, status.error().message);
     }
   }
@@ -80,7 +86,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   stream_ = &stream;
   const absl::Cleanup forget_stream = [this] {
     stream_ = nullptr;
-    contact_.wait_start_time = contact_.heartbeat_time;
+    contact_.is_applying_segment = false;
   };
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary();
@@ -92,9 +98,9 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
     stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
   }));
   while (!stream.is_foreign) {
-    contact_.wait_start_time = kNoDeadline;
+    contact_.is_applying_segment = true;
     FSTORE_CO_RETURN_IF_ERROR(co_await handle_bytes(stream, *bytes));
-    contact_.wait_start_time = get_current_time();
+    contact_.is_applying_segment = false;
     bytes = co_await channel.receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(bytes);
   }
@@ -129,7 +135,7 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
 void LogSubscriber::reject_primary(Stream& stream) {
   record_rare_branch("primary of a copy rejected");
   stream.is_foreign = true;
-  contact_ = {.failed_connection_count = contact_.failed_connection_count};
+  contact_ = {contact_.term};
 }
 
 Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
@@ -170,20 +176,8 @@ void LogSubscriber::handle_message(Stream& stream, const Heartbeat& heartbeat) {
   contact_.heartbeat_time = get_current_time();
   if (verifier_.is_confirmed()) contact_.confirmed_heartbeat_time = contact_.heartbeat_time;
   contact_.heartbeat = heartbeat;
-}
-
-void LogSubscriber::handle_message(Stream& /*stream*/, const StalledUpload& upload) {
-  contact_.stalled_upload_time = get_current_time();
-  contact_.stalled_upload = upload;
-}
-
-void LogSubscriber::handle_message(Stream& stream, const FailedRead& read) {
-  if (!stream.is_verified || !FailedRead::is_reportable(read.key)) return;
-  const TimePoint now = get_current_time();
-  ReadFailure failure{read.key, std::nullopt, now - std::chrono::milliseconds(read.first_age_ms),
-                      now - std::chrono::milliseconds(read.last_age_ms)};
-  if (read.length > 0) failure.range = {read.offset, read.length};
-  contact_.read_failures[std::string(get_top_directory(read.key))] = {read.term, now, std::move(failure)};
+  contact_.exit_time.reset();
+  if (!stream.is_verified) contact_.heartbeat.read_key.clear();
 }
 
 void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspension) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "cluster/replication/log_tailer.h"
@@ -10,25 +9,16 @@
 
 namespace fstore {
 
-struct ReportedReadFailure {
-  Term term = 0;
-  TimePoint report_time;
-  ReadFailure failure;  // On this node's clock.
-};
-
-// What a follower has received from the primary.
+// What a follower has received from the primary of `term`.
 struct PrimaryContact {
+  Term term = 0;
   bool is_connected = false;
-  uint64_t failed_connection_count = 0;
   TimePoint heartbeat_time = kDistantPast;
   TimePoint confirmed_heartbeat_time = kDistantPast;  // Leaves out those of a primary whose identity is unknown.
   Heartbeat heartbeat;
-  // Since when this node has been waiting for the next message; kNoDeadline while it applies a segment.
-  TimePoint wait_start_time = kDistantPast;
-  TimePoint stalled_upload_time = kDistantPast;
-  StalledUpload stalled_upload;
-  std::map<std::string, ReportedReadFailure> read_failures;  // By top-level directory.
-  TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
+  bool is_applying_segment = false;         // Later heartbeats wait meanwhile.
+  TimePoint rejection_time = kDistantPast;  // When it answered, but credentials or TLS failed.
+  std::optional<TimePoint> exit_time;       // When it had closed a live stream, and refused the next connection.
   TimePoint suspension_time = kDistantPast;
   WritesSuspended suspension;
   TimePoint answered_probe_time = kDistantPast;  // When the last answered probe was sent.
@@ -47,10 +37,8 @@ class LogSubscriber {
   // Requires that a root has been seen.
   Task<> run();
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
-  [[nodiscard]] Term get_term() const { return replica_.roots.get_newest_root()->term; }
   // Does nothing without a stream from a verified primary.
   void request_switchover();
-  void request_probe() { replica_.freshness.request_proof(get_current_time()); }
 
  private:
   struct DetachCoordinator {
@@ -79,8 +67,6 @@ class LogSubscriber {
   Task<Status> apply_pending_segments(Stream& stream);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
-  void handle_message(Stream& stream, const StalledUpload& upload);
-  void handle_message(Stream& stream, const FailedRead& read);
   void handle_message(Stream& stream, const WritesSuspended& suspension);
   void handle_message(Stream& stream, const SuccessorReport& report);
   static void handle_message(Stream& stream, const ChallengeReply& reply);
@@ -93,6 +79,7 @@ class LogSubscriber {
   PrimaryVerifier& verifier_;
   SubscriberInfo self_;
   PrimaryContact contact_;
+  uint64_t failed_connection_count_ = 0;
   Stream* stream_ = nullptr;
 };
 

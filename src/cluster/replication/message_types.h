@@ -4,19 +4,18 @@
 
 namespace fstore {
 
+// Version 0.4.0 also uses 20 and 30.
 enum class MessageType : uint8_t {
   kSubscribe = 16,
   kHeartbeat = 17,
   kProbe = 18,
   kProbeReply = 19,
-  kStalledUpload = 20,
   kHello = 21,
   kChallengeRequest = 22,
   kChallengeReply = 23,
   kStartStream = 24,
   kSwitchoverRequest = 25,
   kWritesSuspended = 26,
-  kFailedRead = 30,
   kSuccessorReport = 31,
   kTailRequest = 32,
   kTailReply = 33,

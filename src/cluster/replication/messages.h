@@ -3,7 +3,7 @@
 //   follower: Subscribe              Hello, ChallengeRequest                  StartStream
 //   primary:             Hello                                ChallengeReply               segments
 //
-// Heartbeats, roots and probes flow from the start. Types 16 to 20 take no further fields, and other types are sent
+// Heartbeats, roots and probes flow from the start. Types above 20 are sent
 // only to a peer whose Hello lists them.
 //
 // To add a message, give it a type, add it to FollowerMessages or PrimaryMessages, and overload the receiver's
@@ -70,49 +70,32 @@ struct StartStream {
   static void visit_fields(auto& self, auto& archive) { archive(self.next_sequence); }
 };
 
-// Sent whether or not the store answers, so that a slow store is not mistaken for a dead primary.
+// Sent whether or not the store answers, so that a slow store is not mistaken for a dead primary. It reports for how
+// long the sender's work has made no progress, and what a follower needs to try that work itself.
 struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Term term = 0;
-  uint64_t root_read_age_ms = 0;  // Since the sender last read the root.
-  uint64_t pending_write_ms = 0;  // The age of the oldest log object that the sender has not been able to write yet.
-  uint64_t pending_write_bytes = 0;
+  uint64_t confirmation_age_ms = 0;  // Since the sender last confirmed its term.
+  uint64_t commit_stall_ms = 0;      // Of the oldest uncommitted append, or of the takeover.
+  uint64_t commit_bytes = 0;
+  uint64_t unused = 0;          // The last field that version 0.4.0 has.
+  uint64_t last_commit_ms = 0;  // How long the last append took to become durable.
+  uint64_t checkpoint_stall_ms = 0;
+  uint64_t checkpoint_bytes = 0;  // Of the oldest object that is not stored yet.
+  // The last of a series of failed reads, and the times since the first and the last one started.
+  std::string read_key;
+  uint64_t read_offset = 0;
+  uint64_t read_length = 0;  // 0 for the whole object.
+  uint64_t first_read_age_ms = 0;
+  uint64_t last_read_age_ms = 0;
 
-  static void visit_fields(auto& self, auto& archive) {
-    uint64_t reserved = 0;
-    archive(self.term, self.root_read_age_ms, self.pending_write_ms, self.pending_write_bytes, reserved);
-  }
-};
-
-// Sent with each heartbeat while the primary has not been able to store any object of its checkpoint for some seconds.
-struct StalledUpload {
-  static constexpr MessageType kType = MessageType::kStalledUpload;
-  Term term = 0;
-  uint64_t duration_ms = 0;
-  uint64_t byte_count = 0;  // Of the oldest such object.
-  bool is_pack = false;
-
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.term, self.duration_ms, self.byte_count, self.is_pack);
-  }
-};
-
-// Sent with each heartbeat for a directory of the store in which all recent GETs of the primary have failed.
-struct FailedRead {
-  static constexpr MessageType kType = MessageType::kFailedRead;
-  Term term = 0;
-  std::string key;  // Of the last attempt, as is the range.
-  uint64_t offset = 0;
-  uint64_t length = 0;  // 0 for the whole object.
-  // Since the first and the last attempt started.
-  uint64_t first_age_ms = 0;
-  uint64_t last_age_ms = 0;
-
-  static bool is_reportable(std::string_view key) {
+  static bool is_reportable_key(std::string_view key) {
     return parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
   }
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.term, self.key, self.offset, self.length, self.first_age_ms, self.last_age_ms);
+    archive(self.term, self.confirmation_age_ms, self.commit_stall_ms, self.commit_bytes, self.unused,
+            self.last_commit_ms, self.checkpoint_stall_ms, self.checkpoint_bytes, self.read_key, self.read_offset,
+            self.read_length, self.first_read_age_ms, self.last_read_age_ms);
   }
 };
 
@@ -163,7 +146,7 @@ struct SuccessorReport {
 // By sender.
 using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, SuccessorReport,
                                     Announcement, DownloadRequest, DownloadReport>;
-using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, FailedRead, ChallengeReply, WritesSuspended,
-                                   SuccessorReport, MemberList, DownloadReply>;
+using PrimaryMessages =
+    MessageSet<Heartbeat, ProbeReply, ChallengeReply, WritesSuspended, SuccessorReport, MemberList, DownloadReply>;
 
 }  // namespace fstore

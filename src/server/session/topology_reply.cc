@@ -33,6 +33,7 @@ int64_t get_replication_offset(const NodeCondition& condition) {
 }
 
 Task<Topology> collect_topology(SessionWorker& worker) {
+  worker.context.node.record_client_contact();
   Promise<Topology> promise;
   worker.context.info.executor->post(
       [&context = worker.context, promise]() mutable { promise.set_value(get_topology(context)); });

@@ -110,6 +110,7 @@ struct ReadFailure {
   // When the first and the last attempt started.
   TimePoint first_time = kNoDeadline;
   TimePoint last_time = kDistantPast;
+  TimePoint end_time = kDistantPast;  // Of the last attempt.
 };
 
 struct StoreTraffic {

@@ -10,13 +10,26 @@ class FailureDetectionTest : public ClusterFixture {
   void SetUp() override { start_cluster(); }
 };
 
-TEST_F(FailureDetectionTest, CrashedPrimaryIsReplacedWithinThreeSeconds) {
-  for (const size_t index : {0, 1, 2}) get_store(index).set_latency(50ms);
+// Each request takes as long as a median PUT of S3, so this bounds the number of sequential requests.
+TEST_F(FailureDetectionTest, WritesResumeWithinOneSecondOfCrash) {
+  for (const size_t index : {0, 1, 2}) get_store(index).set_latency(45ms);
   run_for(2s);
+  const TimePoint start_time = get_time();
   get_node(0).crash();
-  ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3s));
+  wait_for_takeover(1);
   put_row("k", "1");
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 1000);
   EXPECT_EQ(read_row(2, "k"), R"("1")");
+}
+
+TEST_F(FailureDetectionTest, WritesResumeWithinTwoSecondsOfPause) {
+  for (const size_t index : {0, 1, 2}) get_store(index).set_latency(45ms);
+  run_for(2s);
+  const TimePoint start_time = get_time();
+  get_node(0).pause();
+  wait_for_takeover(1);
+  put_row("k", "1");
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 2000);
 }
 
 TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
@@ -45,7 +58,7 @@ TEST_F(FailureDetectionTest, PausedFollowerDoesNotTakeOverWhenItResumes) {
 TEST_F(FailureDetectionTest, PrimaryThatLostStoreIsReplaced) {
   get_store(0).add_fault_rule({});
   wait_for_takeover(1);
-  EXPECT_GT(get_branch_count("takeover from a primary that lost the store"), 0);
+  EXPECT_GT(get_branch_count("takeover from a stalled primary"), 0);
   put_row("k", "1");
   remove_faults(0);
   run_for(10s);
@@ -58,7 +71,7 @@ TEST_F(FailureDetectionTest, PrimaryThatCanOnlyReadStoreIsReplaced) {
   const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "0"});
   ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 7s));
   EXPECT_EQ(wait_for_reply(reply).get_error_code(), "INDETERMINATE");
-  EXPECT_GT(get_branch_count("takeover from a primary that cannot write"), 0);
+  EXPECT_GT(get_branch_count("takeover from a stalled primary"), 0);
   put_row("k", "1");
   EXPECT_EQ(read_row(0, "k"), R"("1")");
   run_for(60s);
@@ -74,7 +87,7 @@ TEST_P(CheckpointFailureTest, PrimaryThatCanWriteOnlyTheLogIsReplacedOnce) {
   for (int second = 0; second < 14; ++second, run_for(1s)) put_row("k", std::to_string(second));
   EXPECT_EQ(read_stored_root().term, 1);
   ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 6s));
-  EXPECT_EQ(get_branch_count("takeover from a primary that cannot write checkpoints"), 1);
+  EXPECT_EQ(get_branch_count("takeover from a stalled primary"), 1);
   wait_for_checkpoint();
   EXPECT_EQ(read_row(2, "k"), R"("13")");
 
@@ -82,7 +95,7 @@ TEST_P(CheckpointFailureTest, PrimaryThatCanWriteOnlyTheLogIsReplacedOnce) {
   inject_fault(1, StoreOperation::kPut, GetParam(), StoreFault::kFailRequest);
   put_row("k", "later");
   run_for(10min);
-  if (GetParam() != kRootKey) EXPECT_EQ(get_branch_count("takeover from a primary that cannot write checkpoints"), 1);
+  if (GetParam() != kRootKey) EXPECT_EQ(get_branch_count("takeover from a stalled primary"), 1);
   EXPECT_EQ(read_stored_root().term, 2);
   EXPECT_THAT(list_keys("packs/0000000000/"), testing::IsEmpty());
   EXPECT_THAT(list_keys("checkpoints/0000000000/"), testing::IsEmpty());
@@ -160,14 +173,14 @@ TEST_F(FailureDetectionTest, PartitionOfIdleClusterDoesNotFlap) {
   run_for(5s);
   const uint64_t healed_version = read_stored_root().version;
   run_for(10s);
-  EXPECT_EQ(read_stored_root().version, healed_version) << "keepalives end with the partition";
+  EXPECT_EQ(read_stored_root().version, healed_version) << "vetoes end with the partition";
 
   const bool is_first_primary = get_node(0).is_primary();
   get_node(is_first_primary ? 0 : 1).crash();
   wait_for_takeover(is_first_primary ? 1 : 0);
 }
 
-TEST_F(FailureDetectionTest, ObjectsOfKeepaliveCutsAreCollected) {
+TEST_F(FailureDetectionTest, ObjectsOfVetoesAreCollected) {
   get_cluster().isolate_node(1);
   run_for(30s);
   const uint64_t checkpoint_id = read_stored_root().checkpoint.id;
@@ -182,7 +195,7 @@ TEST_F(FailureDetectionTest, ObjectsOfKeepaliveCutsAreCollected) {
   }
 }
 
-TEST_F(FailureDetectionTest, PrimaryThatSucceedsItsOwnClaimSendsNoKeepalives) {
+TEST_F(FailureDetectionTest, PrimaryThatSucceedsItsOwnClaimStaysIdle) {
   inject_fault(1, StoreOperation::kPut, kRootKey, StoreFault::kFailAndHold);
   get_node(0).crash();
   run_for(5s);

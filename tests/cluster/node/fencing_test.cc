@@ -10,6 +10,13 @@ using enum StoreFault;
 
 class FencingTest : public ClusterFixture {
  protected:
+  // Without the term, node 0 would refuse the write for lack of a recent proof, before it meets the seal.
+  Future<Response> send_write_in_first_term(const std::string& value) {
+    connection_ = get_node(0).connect_client();
+    get_cluster().run_command(*connection_, {"CLIENT", "TERM", "1"});
+    return connection_->send_command({"ROW.PUT", "t", "k", value});
+  }
+
   // Node 1 takes over from node 0, overwrites the row "k", checkpoints and collects.
   void replace_paused_primary() {
     get_node(0).pause();
@@ -18,15 +25,16 @@ class FencingTest : public ClusterFixture {
     wait_for_collection();
     ASSERT_EQ(list_keys(kFirstTermLog).size(), 1) << "only the seal remains";
   }
+
+  std::shared_ptr<ClientConnection> connection_;
 };
 
 TEST_F(FencingTest, DeposedPrimaryNamesItsSuccessorOnceItReadsTheRoot) {
   start_cluster();
-  put_row("k", "old");  // On an open connection, the next write arrives before the report of the successor.
   inject_fault(0, kGet, kRootKey, kHoldRequest);
   replace_paused_primary();
   get_node(0).resume();
-  ASSERT_EQ(run_command(0, {"ROW.PUT", "t", "k", "lost"}).get_error_code(), "INDETERMINATE");
+  ASSERT_EQ(wait_for_reply(send_write_in_first_term("lost")).get_error_code(), "INDETERMINATE");
 
   const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "refused"});
   run_for(100ms);
@@ -41,7 +49,7 @@ TEST_F(FencingTest, ResumedPrimaryCannotCommit) {
   replace_paused_primary();
   get_node(0).resume();
 
-  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "lost"}).get_error_code(), "INDETERMINATE");
+  EXPECT_EQ(wait_for_reply(send_write_in_first_term("lost")).get_error_code(), "INDETERMINATE");
   EXPECT_EQ(get_branch_count("log writer met a seal"), 1);
   EXPECT_FALSE(get_node(0).is_primary());
   remove_faults(0);
@@ -150,11 +158,11 @@ TEST_F(FencingTest, SealInCollectedSlotMisleadsNeitherCandidateNorFollower) {
   for (const size_t index : {1, 3}) get_cluster().isolate_node(index);
   get_node(3).pause();
   inject_fault(0, kGet, kRootKey, kHoldRequest);  // It goes on writing after node 1 has claimed the next term.
-  inject_fault(0, kGet, kChallengeKeyPrefix, kHoldRequest);  // It misses the liveness request.
+  inject_fault(0, kGet, kChallengeKeyPrefix, kHoldRequest);  // It misses the takeover notice.
   inject_fault(1, kPut, slot_key, kHoldRequest);
   ASSERT_TRUE(run_until([&] { return get_store(1).get_held_request_count() == 1; }));
   get_node(1).pause();
-  const Future<Response> write = send_command(0, {"ROW.PUT", "t", "k", "first term"});
+  const Future<Response> write = send_write_in_first_term("first term");
   ASSERT_TRUE(run_until([&] { return !list_keys(slot_key).empty(); }));
   run_for(10ms);
   EXPECT_FALSE(write.is_ready()) << "the term is not confirmed";

@@ -73,11 +73,13 @@ TEST_F(SwitchoverTest, PrimaryThatCannotCommitIsReplacedRegardless) {
 }
 
 TEST_F(SwitchoverTest, WritesResumeIfTheCandidateCannotClaimTheTerm) {
+  wait_for_checkpoint();
   inject_fault(1, kPut, kRootKey, kFailRequest);
   send_command(1, {"PROMOTE"});
   run_for(500ms);
-  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "refused"}).get_error_code(), "READONLY");
-  run_for(2s);
+  const TimePoint start_time = get_time();
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "held"}).get_error_code(), "");
+  EXPECT_LT(get_time() - start_time, 4s);
   for (int round = 0; round < 10; ++round, run_for(1s)) put_row("k", "accepted");
   EXPECT_EQ(read_stored_root().term, 1);
 }

@@ -1,0 +1,26 @@
+#include "cluster/node/node_options.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+// A batch of sparse packs takes at most this fraction of the memory.
+constexpr size_t kRewriteMemoryDivisor = 8;
+}  // namespace
+
+Root NodeOptions::make_new_root(uint64_t database_id) const {
+  return {.database_id = database_id,
+          .stored_format = new_database_format,
+          .history_window_ms = static_cast<uint64_t>(to_milliseconds(new_database_history_window)),
+          .key_namespace = new_database_key_namespace};
+}
+
+PrimaryOptions NodeOptions::get_primary_options() const {
+  PrimaryOptions options = primary;
+  CheckpointOptions& checkpoint = options.checkpoint;
+  checkpoint.max_rewritten_pack_count = memory_cache_bytes / kRewriteMemoryDivisor / checkpoint.pack_bytes;
+  checkpoint.backlog_limit_bytes = std::min(checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
+  return options;
+}
+
+}  // namespace fstore

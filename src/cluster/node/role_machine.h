@@ -1,0 +1,162 @@
+// The state machine that owns a node's role. It does no I/O and reads no clock: RoleDriver runs the step of the current
+// state, and reports the result and what the node observes. The machine affects availability only. A takeover is safe
+// at any time, because fencing depends on no timeout.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "runtime/base/executor.h"
+#include "storage/format/types.h"
+
+namespace fstore {
+
+// The comments name each state's step. Leaving a state cancels its step.
+enum class RoleState : uint8_t {
+  kStarting,    // Opens the database. The step succeeds if the node is to take over at once.
+  kFollowing,   // None.
+  kComparing,   // Runs one trial of the work on which the primary is stalled.
+  kPreparing,   // Checks that the takeover can succeed, without disturbing the primary.
+  kPrepared,    // None. It waits until the takeover is due.
+  kRequesting,  // Waits until the primary has suspended its writes and answered those in flight.
+  kClaiming,    // Runs take_over().
+  kBackingOff,  // None. It delays the attempt after a failed preparation.
+  // The step of the next four waits until another node has taken over.
+  kLeading,
+  kSuspended,  // A candidate has asked for a switchover.
+  kStopping,   // The node is draining, and offers its role to the followers.
+  kStopped,    // No follower has accepted that offer in time.
+  kResigning,  // Finds out which of the writes in flight have committed.
+};
+
+enum class RoleEvent : uint8_t { kTick, kStepSucceeded, kStepFailed };
+
+enum class TakeoverReason : uint8_t {
+  kNone,
+  kPromotion,  // A client has sent PROMOTE.
+  kVacancy,    // The node was started as the primary, and the recorded one is not running.
+  kShutdown,   // The primary is stopping.
+  kExit,       // The primary has closed the stream, and refuses connections.
+  kSilence,    // The primary sends no heartbeats, and the log does not advance.
+  kStall,      // The primary cannot finish work that this node can.
+};
+
+std::string_view describe_takeover_reason(TakeoverReason reason);
+
+// The one measure of a running primary's health: a period in which some of its work has made no progress.
+struct Stall {
+  TimePoint start_time;
+  TimePoint last_time;         // The latest at which the work is known to have been blocked.
+  bool is_background = false;  // No client waits for the work yet.
+};
+
+struct RoleObservation {
+  TimePoint now;
+  bool is_draining = false;
+  bool is_promotion_requested = false;
+  bool can_fail_over = false;  // The node is promotable, has loaded a checkpoint, and knows of no defect of the store.
+
+  Term term = 0;               // Of the newest root.
+  Term failed_term_count = 0;  // The terms after the last one with a checkpoint.
+  uint64_t log_sequence = 0;
+
+  // What this node has received from the primary of `term`.
+  TimePoint contact_time = kDistantPast;
+  TimePoint verified_contact_time = kDistantPast;
+  std::optional<TimePoint> exit_time;
+  bool is_primary_foreign = false;
+  bool is_primary_stopping = false;
+  std::optional<Stall> stall;
+  Duration commit_duration{};  // Of its last commit.
+
+  // While this node is the primary.
+  TimePoint switchover_request_time = kDistantPast;
+  bool has_unanswered_writes = false;
+  bool has_followers = false;
+};
+
+class RoleMachine {
+ public:
+  // A primary suspends its writes for this long after each request of a candidate.
+  static constexpr Duration kSuspensionTimeout = 3s;
+
+  // The machine expects an event at least every `failover_timeout` / 2, and takes a longer gap for a pause.
+  RoleMachine(Duration failover_timeout, bool starts_as_primary)
+      : timeout_(failover_timeout), starts_as_primary_(starts_as_primary) {}
+
+  // Takes at most one transition. Returns true if it did, even to the same state: the caller then starts that state's
+  // step.
+  bool handle_event(RoleEvent event, const RoleObservation& observation);
+
+  [[nodiscard]] RoleState get_state() const { return state_; }
+  // These two are of the current or last attempt, which replaces the primary of this term.
+  [[nodiscard]] Term get_attempt_term() const { return attempt_term_; }
+  [[nodiscard]] TakeoverReason get_takeover_reason() const { return reason_; }
+  // True if this node has lost a term to another one, and has not reached a primary since.
+  [[nodiscard]] bool has_lost_term() const { return lost_term_count_ > 0; }
+  [[nodiscard]] bool should_request_suspension() const;
+  [[nodiscard]] bool should_abandon_claim() const { return !has_term_changed() && !has_takeover_reason(); }
+
+ private:
+  struct Transition {
+    RoleState source;
+    RoleEvent event;
+    bool (RoleMachine::*guard)() const;  // May be null, like `action`.
+    RoleState target;
+    void (RoleMachine::*action)() = nullptr;
+  };
+
+  static std::span<const Transition> list_transitions();
+  void record_observation(const RoleObservation& observation);
+
+  [[nodiscard]] Duration get_state_age() const { return observed_.now - entry_time_; }
+  [[nodiscard]] TimePoint get_silence_deadline() const;
+  [[nodiscard]] TakeoverReason find_takeover_reason() const;
+
+  // Guards.
+  [[nodiscard]] bool has_takeover_reason() const { return find_takeover_reason() != TakeoverReason::kNone; }
+  [[nodiscard]] bool has_term_changed() const { return observed_.term != attempt_term_; }
+  [[nodiscard]] bool is_attempt_outdated() const {
+    return has_term_changed() || !has_takeover_reason() || find_takeover_reason() != reason_;
+  }
+  [[nodiscard]] bool is_primary_stalled() const;
+  [[nodiscard]] bool has_stall_ended() const { return !is_primary_stalled(); }
+  [[nodiscard]] bool outperforms_primary() const;
+  [[nodiscard]] bool is_takeover_planned() const;
+  [[nodiscard]] bool is_takeover_due() const;
+  [[nodiscard]] bool has_request_timed_out() const;
+  [[nodiscard]] bool has_backoff_ended() const;
+  [[nodiscard]] bool is_draining() const { return observed_.is_draining; }
+  [[nodiscard]] bool is_suspension_requested() const;
+  [[nodiscard]] bool has_suspension_expired() const { return !is_suspension_requested(); }
+  [[nodiscard]] bool has_offer_expired() const;
+
+  // Actions.
+  void begin_attempt();
+  void begin_attempt_at_start();
+  void begin_attempt_after_trials();
+  void record_passed_trial();
+  void clear_trials() { first_passed_trial_time_.reset(); }
+  void set_step_timeout();
+  void record_lost_term() { ++lost_term_count_; }
+
+  Duration timeout_;
+  bool starts_as_primary_;
+  RoleState state_ = RoleState::kStarting;
+  TimePoint entry_time_;
+  RoleObservation observed_;
+  Term initial_term_ = 0;
+  TimePoint progress_time_;  // When the term or the log last advanced, or this node could not have noticed that.
+  TimePoint unanswered_write_time_ = kDistantPast;
+  uint64_t lost_term_count_ = 0;
+  std::optional<TimePoint> first_passed_trial_time_;  // When the first of consecutive ones ended.
+
+  // Of the current attempt.
+  TakeoverReason reason_ = TakeoverReason::kNone;
+  TakeoverReason proven_reason_ = TakeoverReason::kNone;  // Found by a step, since no observation shows it.
+  Term attempt_term_ = 0;
+  Duration step_timeout_{};  // What a step of the switchover may take, given the store's present latency.
+};
+
+}  // namespace fstore

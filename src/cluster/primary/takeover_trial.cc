@@ -1,0 +1,93 @@
+#include "cluster/primary/takeover_trial.h"
+
+#include <algorithm>
+
+#include "storage/format/log_segment.h"
+
+namespace fstore {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kMaxTrialBytes = 9 * kMiB;  // A full pack with its directory.
+// A shorter stall of a checkpoint must not hide a failing read.
+constexpr Duration kMinCheckpointStall = 3s;
+// A longer PUT of a notice has met an outage, and says nothing about the time that the veto takes.
+constexpr Duration kMaxNoticeDuration = 1500ms;
+
+// Named like a challenge, so that the garbage collector deletes it. Version 0.4.0 knows the key of kFollowers.
+std::string get_notice_key(LogSlot slot, Reachability reachability) {
+  return get_challenge_key(compute_hash(get_log_key(slot)) + static_cast<uint64_t>(reachability) -
+                           static_cast<uint64_t>(Reachability::kFollowers));
+}
+
+// `key` is in term 0, which has no other objects, and to which the same access rules and throttling apply. A larger
+// object than kMaxTrialBytes is written in parts.
+Task<Status> write_trial_object(const Replica& replica, std::string key, size_t byte_count) {
+  // The garbage collector keeps objects of the size of a seal.
+  const SharedBytes body = share_bytes(std::string(std::clamp(byte_count, kEnvelopeBytes + 1, kMaxTrialBytes), '\0'));
+  for (size_t part = 0; part <= std::min(byte_count, kGiB) / kMaxTrialBytes; ++part) {
+    const Result<std::string> etag =
+        co_await replica.store.put_object({.key = key, .body = body, .priority = Priority::kControl});
+    if (!etag) replica.errors.report_error("probing write access", etag.error());
+    FSTORE_CO_RETURN_IF_ERROR(etag);
+  }
+  std::ignore = replica.store.delete_object(key);  // Or else the garbage collector deletes it.
+  co_return Status();
+}
+
+}  // namespace
+
+std::optional<StalledWork> find_stalled_work(const Heartbeat& heartbeat, Duration min_commit_age) {
+  using enum StalledWork::Kind;
+  // A primary that cannot confirm its term could commit no write.
+  const Duration commit_age = milliseconds(std::max(heartbeat.commit_stall_ms, heartbeat.confirmation_age_ms));
+  if (commit_age >= min_commit_age) return StalledWork{kCommit, commit_age, {}, heartbeat.commit_bytes};
+  if (const Duration age = milliseconds(heartbeat.checkpoint_stall_ms); age >= kMinCheckpointStall) {
+    return StalledWork{kCheckpoint, age, {}, heartbeat.checkpoint_bytes};
+  }
+  if (!Heartbeat::is_reportable_key(heartbeat.read_key)) return std::nullopt;
+  GetRequest read{heartbeat.read_key, {}, Priority::kControl};
+  if (heartbeat.read_length > 0) read.range = {heartbeat.read_offset, heartbeat.read_length};
+  return StalledWork{kRead, milliseconds(heartbeat.first_read_age_ms), milliseconds(heartbeat.last_read_age_ms), 0,
+                     std::move(read)};
+}
+
+Task<Status> run_trial(const Replica& replica, LogTailer& tailer, StalledWork work, uint32_t serial) {
+  if (work.kind == StalledWork::Kind::kCommit) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await write_trial_object(replica, get_log_key({0, serial}), work.byte_count));
+  } else if (work.kind == StalledWork::Kind::kCheckpoint) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await write_trial_object(replica, get_manifest_key({0, serial}), work.byte_count));
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await write_trial_object(replica, get_pack_key(make_pack_id(0, serial)), work.byte_count));
+  } else {
+    const Result<StoredObject> object = co_await replica.store.get_object(work.read);
+    if (!has_error_code(object, ErrorCode::kNotFound)) FSTORE_CO_RETURN_IF_ERROR(object);
+  }
+  // catch_up() retries without end, and a trial that spans an outage would count as a slow one.
+  bool has_failed = false;
+  co_await tailer.catch_up([&] { has_failed = true; });
+  if (has_failed) co_return make_error(ErrorCode::kUnavailable, "a read of the log failed");
+  co_return Status();
+}
+
+Task<> announce_takeover(ObjectStore& store, LogSlot slot, Reachability min_reachability) {
+  const TimePoint start_time = get_current_time();
+  std::vector<Future<Result<std::string>>> writes;
+  for (const Reachability reachability : {Reachability::kStore, Reachability::kClients, Reachability::kFollowers}) {
+    if (reachability < min_reachability) continue;
+    writes.push_back(store.put_object({.key = get_notice_key(slot, reachability),
+                                       .body = share_bytes("takeover notice"),
+                                       .priority = Priority::kControl}));
+  }
+  // A full store must not prevent the takeover.
+  for (Future<Result<std::string>>& write : writes) std::ignore = co_await write;
+  // The veto takes a poll, a GET and a PUT. The second interval is slack.
+  co_await sleep_for(2 * (kTakeoverNoticePollInterval + std::min(get_current_time() - start_time, kMaxNoticeDuration)));
+}
+
+Task<bool> should_veto_takeover(ObjectStore& store, LogSlot slot, Reachability reachability) {
+  co_return (co_await store.get_object({get_notice_key(slot, reachability), {}, Priority::kControl})).has_value();
+}
+
+}  // namespace fstore
