@@ -14,7 +14,11 @@ names the tenants. A primary of 0.4.0 reports no rule, so both prefixes must the
 
 `--dry-run` takes no export lease, because a lease is a log record. It can therefore fail if its position leaves the history while it runs.
 
-**Cost.** A database whose names have no separator needs `--multiple-tenants` for each replacement by prefix, because each table is a tenant.
+**Without `--replace`.** The first fix left such restores unchecked, because they destroy nothing. But `--prefix shop1` recreated the dropped tables of `shop10`, or copied
+its rows to names that another tenant may read. So did `--rename-prefix shop1:old-` with a forgotten `--prefix`, for all tenants. Both are refused now. The tables of a past position
+cannot change, so this check looks at them, and a command of 0.4.0 whose `shop1` matches only that tenant still works.
+
+**Cost.** A database whose names have no separator needs `--multiple-tenants` for each replacement by prefix, and for each prefix that is not a whole name, because each table is a tenant.
 With `--tenant-depth 0`, any prefix can contain further tenants, so it only has to end with the separator.
 
 **Tests.** `tests/integration/test_restore_scope.py`.

@@ -170,7 +170,8 @@ class Restorer(HistoryOperator):
         new_prefix = b"r%0*d" % (len(prefix) - 1, next(self._indices))
         export = self._begin_export("restore", prefix, state)
         probability = 0 if state.position is None else 0.5
-        self._run_tool(export, "restore", probability, prefix=prefix.decode(), rename_prefix=new_prefix.decode())
+        prefixes = {"prefix": prefix.decode(), "rename_prefix": new_prefix.decode()}
+        self._run_tool(export, "restore", probability, multiple_tenants=True, **prefixes)
         if match := re.search(r"from position (\d+) at (?:or before )?position (\d+)", export.result):
             records = read_prefix(self._call_cluster, new_prefix, "AFTER", match[2])
             self._record_content(export, prefix, int(match[1]), records)

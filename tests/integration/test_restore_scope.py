@@ -1,4 +1,4 @@
-"""`fstore restore --replace` stays within one tenant, and `--dry-run` lists its changes."""
+"""`fstore restore` stays within one tenant, and `--dry-run` lists its changes."""
 
 import pytest
 
@@ -57,6 +57,33 @@ def test_replace_crosses_tenants_only_on_request(cluster):
     assert read_tables(client) == tables | {b"shop1:orders": OLD_ROWS, b"shop10:orders": OLD_ROWS}
     run_successfully(cluster, "restore", **options)
     assert read_tables(client) == dict.fromkeys([b"shop1:orders", b"shop10:orders", b"shop20:orders"], OLD_ROWS)
+
+
+def test_a_restore_copies_tables_of_other_tenants_only_on_request(cluster):
+    client = cluster.start_primary(**NODE_OPTIONS).connect()
+    position = write_two_versions(client, b"shop1:0:t", b"shop10:t", b"shop20:t", b"shop30:t")
+    client.write("TABLE.DROP", "shop1:0:t", "shop10:t", "shop30:t")
+    tables = read_tables(client)
+    all_tenants = '"shop1", "shop10", "shop20", "shop30"'
+    for arguments, tenants in [
+        (["--prefix", "shop1"], '"shop1", "shop10"'),
+        (["--prefix", "shop1", "--dry-run"], '"shop1", "shop10"'),
+        (["--prefix", "shop3"], '"shop30"'),
+        (["--prefix", "shop1", "--rename-prefix", "shop1:old"], '"shop1", "shop10"'),
+        (["--prefix", "shop1:", "--rename-prefix", "shop2"], '"shop20"'),
+        (["--prefix", "", "--rename-prefix", "shop1:old-"], all_tenants),
+        (["--rename-prefix", "shop1:old-"], all_tenants),
+        (["--rename-prefix", "shop20:", "--replace"], all_tenants),
+    ]:
+        assert_refusal(cluster, f"matches tables of {tenants};", *arguments, position=position)
+    assert read_tables(client) == tables
+
+    run_successfully(cluster, "restore", prefix="shop30", position=position)
+    run_successfully(cluster, "restore", prefix="shop10", rename_prefix="shop3", position=position)
+    run_successfully(cluster, "restore", prefix="shop1", multiple_tenants=True, position=position)
+    run_successfully(cluster, "restore", rename_prefix="old-", position=position)
+    names = b"shop30:t shop3:t shop1:0:t shop10:t old-shop1:0:t old-shop10:t old-shop20:t old-shop30:t".split()
+    assert read_tables(client) == tables | dict.fromkeys(names, OLD_ROWS)
 
 
 @pytest.mark.parametrize(("separator", "depth"), [(":", 2), ("/", 2), ("%", 0)])

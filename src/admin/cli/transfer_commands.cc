@@ -248,9 +248,8 @@ void add_restore_command(CLI::App& app, int& exit_code) {
       "Takes the place of --prefix in the restored names");
   add_replace_option(command, options.existing_tables,
                      "Replace or drop every current table with the prefix of the restored names");
-  command.add_flag(
-      "--multiple-tenants", options.allows_multiple_tenants,
-      "Let --replace take a prefix that is not limited to one tenant, such as shop1, which matches shop10:");
+  command.add_flag("--multiple-tenants", options.allows_multiple_tenants,
+                   "Allow a prefix that is not limited to one tenant, such as shop1, which matches shop10:");
   command.add_flag("--dry-run", arguments->is_dry_run,
                    "List the tables to create, replace and drop, and change nothing");
   command.footer(R"(Examples:

@@ -174,28 +174,43 @@ class Restorer {
   Status prepare_names(Position source_position, std::span<const std::string> source_names) {
     summary_.source_position = source_position;
     FSTORE_RETURN_IF_ERROR(derive_names(source_names));
-    return is_replacing() ? check_tenants(source_names) : check_names_are_free();
-  }
-
-  Status check_tenants(std::span<const std::string> source_names) {
     const Result<std::optional<TenantRule>> primary_rule = fetch_tenant_rule(database_);
     FSTORE_RETURN_IF_ERROR(primary_rule);
     if (options_.allows_multiple_tenants || (options_.is_whole_database && !options_.new_prefix)) {
       sends_multitenant_ = primary_rule->has_value();  // 0.4.0 does not know the keyword.
+    } else {
+      // With depth 0, no prefix may end inside a component of a name.
+      const TenantRule rule = primary_rule->value_or(TenantRule{.depth = 0});
+      FSTORE_RETURN_IF_ERROR(check_destination_tenants(rule));
+      FSTORE_RETURN_IF_ERROR(check_source_tenants(rule, source_names));
+    }
+    return is_replacing() ? Status() : check_names_are_free();
+  }
+
+  Status check_destination_tenants(const TenantRule& rule) {
+    if (contains_tenant_name(prefix_, rule) || (!is_replacing() && !options_.new_prefix)) return {};
+    const Result<PastTables> current = list_tables({}, prefix_);
+    FSTORE_RETURN_IF_ERROR(current);
+    std::vector<std::string> matched_names = get_names(current->tables);
+    if (!is_replacing() && (matched_names.empty() || are_in_named_tenant(names_, prefix_, rule))) return {};
+    std::ranges::copy(names_, std::back_inserter(matched_names));
+    return make_multiple_tenants_error(options_.new_prefix ? "--rename-prefix" : "--prefix", prefix_, rule,
+                                       matched_names);
+  }
+
+  [[nodiscard]] Status check_source_tenants(const TenantRule& rule, std::span<const std::string> source_names) const {
+    const std::string& prefix = options_.source.prefix;
+    if (options_.is_whole_database) {
+      // Only a --rename-prefix with a tenant's name merges the tenants of the source.
+      if (!contains_tenant_name(prefix_, rule) || source_names.empty()) return {};
+      const auto get_tenant_name = [&](const std::string& name) { return rule.get_tenant_name(name); };
+      if (std::ranges::adjacent_find(source_names, std::not_equal_to(), get_tenant_name) == source_names.end())
+        return {};
+    } else if (contains_tenant_name(prefix, rule) ||
+               (!is_replacing() && are_in_named_tenant(source_names, prefix, rule))) {
       return {};
     }
-    // With depth 0, no prefix may end inside a component of a name.
-    const TenantRule rule = primary_rule->value_or(TenantRule{.depth = 0});
-    if (!contains_tenant_name(prefix_, rule)) {
-      const Result<PastTables> current = list_tables({}, prefix_);
-      FSTORE_RETURN_IF_ERROR(current);
-      std::vector<std::string> changed_names = get_names(current->tables);
-      std::ranges::copy(names_, std::back_inserter(changed_names));
-      return make_multiple_tenants_error(options_.new_prefix ? "--rename-prefix" : "--prefix", prefix_, rule,
-                                         changed_names);
-    }
-    if (options_.is_whole_database || contains_tenant_name(options_.source.prefix, rule)) return {};
-    return make_multiple_tenants_error("--prefix", options_.source.prefix, rule, source_names);
+    return make_multiple_tenants_error("--prefix", prefix, rule, source_names);
   }
 
   Status derive_names(std::span<const std::string> source_names) {

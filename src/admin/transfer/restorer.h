@@ -12,7 +12,7 @@ struct RestoreOptions {
   std::optional<std::string> new_prefix;  // Takes the place of the source's in each name.
   // kReplace also drops the other tables with the resulting prefix.
   ExistingTables existing_tables = ExistingTables::kRefuse;
-  bool allows_multiple_tenants = false;  // Otherwise, kReplace refuses a prefix that is not limited to one tenant.
+  bool allows_multiple_tenants = false;  // Otherwise, a prefix that is not limited to one tenant is refused.
   bool is_whole_database = false;        // The source's prefix is omitted. An empty one may be an unset shell variable.
 };
 

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "admin/transfer/text.h"
@@ -38,6 +39,11 @@ Result<std::optional<TenantRule>> fetch_tenant_rule(DatabaseClient& database) {
   return TenantRule{static_cast<char>(*separator), *depth};
 }
 
+bool are_in_named_tenant(std::span<const std::string> table_names, std::string_view prefix, const TenantRule& rule) {
+  return std::ranges::all_of(table_names,
+                             [&](const std::string& name) { return prefix.starts_with(rule.get_tenant_name(name)); });
+}
+
 tl::unexpected<Error> make_multiple_tenants_error(std::string_view option_name, std::string_view prefix,
                                                   const TenantRule& rule, std::span<const std::string> table_names) {
   std::set<std::string_view> tenants;
@@ -48,7 +54,7 @@ tl::unexpected<Error> make_multiple_tenants_error(std::string_view option_name, 
   }
   if (items.size() < tenants.size()) items.push_back(fmt::format("and {} more", tenants.size() - items.size()));
   return make_error(ErrorCode::kInvalidArgument,
-                    "{} {} is not limited to one tenant, and matches tables of {}; for --replace, end it with a "
+                    "{} {} is not limited to one tenant, and matches tables of {}; end it with a "
                     "tenant's whole name and {}, or pass --multiple-tenants",
                     option_name, quote_for_message(prefix), fmt::join(items, ", "),
                     quote_for_message({&rule.separator, 1}));

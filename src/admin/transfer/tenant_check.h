@@ -1,4 +1,4 @@
-// Keeps a replacement by prefix within one tenant.
+// Keeps a restore by prefix within one tenant.
 #pragma once
 
 #include <span>
@@ -10,6 +10,9 @@ namespace fstore::transfer {
 
 // Returns the primary's --tenant-separator and --tenant-depth, or nothing if it runs 0.4.0.
 Result<std::optional<TenantRule>> fetch_tenant_rule(DatabaseClient& database);
+
+// Whether `prefix`, with which all `table_names` start, includes the whole tenant name of each.
+bool are_in_named_tenant(std::span<const std::string> table_names, std::string_view prefix, const TenantRule& rule);
 
 // The error for a `prefix` that contains no tenant's name. It lists the tenants of `table_names`.
 tl::unexpected<Error> make_multiple_tenants_error(std::string_view option_name, std::string_view prefix,
