@@ -17,4 +17,5 @@ A node repeats the check only if the rights have changed since `MULTI`. `test_tr
 
 The snapshot's connection has served `SNAPSHOT.BEGIN` after the client's login, so a later `NOAUTH` is newer than that login. It is now outdated only if the client has logged in again since the snapshot's last served read.
 
-A read of a snapshot that is already lost reaches no node, and still gets `EXPIRED`. Verifying the login first was rejected: the snapshot is often lost because no node answers, and the client would then get `UNAVAILABLE` and retry in vain.
+A read of a snapshot that is already lost, or that names another one, reaches no node. Requiring a verified login first was rejected: the snapshot is often lost because no node answers, and the client would then get `UNAVAILABLE` and retry in vain.
+So the router sends an `AUTH` if it has a usable node, and acts only on `WRONGPASS`. One check covers all reads that have arrived before it.

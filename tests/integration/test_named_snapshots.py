@@ -4,6 +4,7 @@ import pytest
 
 from harness.client import get_error_code
 from harness.router import start_router
+from harness.waiting import wait_until
 
 READS = [["ROW.GET", "t", "k"], ["ROW.MGET", 1, "t", "k"], ["ROW.SCAN", "t"], ["ROW.COUNT", "t"], ["TABLE.LIST"]]
 
@@ -51,3 +52,14 @@ def test_previous_python_client_needs_no_name(server):
     client.call("INFO", "server", "snapshot")
     client.read("SNAPSHOT.BEGIN")
     assert get_error_codes(client) == {None}
+
+
+def test_second_begin_after_the_timeout_does_not_move_a_routed_snapshot(cluster):
+    primary = cluster.start_primary(snapshot_timeout="100ms")
+    primary.connect().write("TABLE.CREATE", "t")
+    client = start_router(cluster).connect()
+    position = client.read("SNAPSHOT.BEGIN").position
+    primary.connect().write("ROW.PUT", "t", "k", "new")
+    wait_until(lambda: get_error_codes(client, "SNAPSHOT", position) == {"EXPIRED"}, "the snapshot times out")
+    client.call("SNAPSHOT.BEGIN")
+    assert get_error_codes(client, "SNAPSHOT", position) == {"EXPIRED"}

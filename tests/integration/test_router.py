@@ -16,6 +16,7 @@ from harness.ports import LOOPBACK, is_listening
 from harness.process import run_program
 from harness.router import spawn_router, start_router
 from harness.security import format_user_line, get_password, wait_for_log
+from harness.transfer import IMPORTED_PACK_PREFIX, run_command
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -254,3 +255,20 @@ def test_transaction_needs_the_rights_at_its_exec(secure, rights, expected_code)
     assert [get_error_code(client.call("EXEC")) for client, _ in transactions] == [expected_code] * 3
     value = secure.connect(primary.port, "admin").read_latest("ROW.GET", "shop1:carts", "key")
     assert value == (None if expected_code else b"value")
+
+
+def test_import_commit_needs_its_right_at_exec(secure):
+    primary, routed_client = connect_routed_user(secure)
+    secure.set_rights("shop1", "write=shop1:* import")
+    wait_for_log(primary, "reloaded the users")
+    options = secure.get_client_options("shop1") | {"table": "shop1:new", "stage": True}
+    import_id = int(run_command(secure.cluster, "import", standard_input="key,value\na,b\n", **options).stdout)
+    store = secure.cluster.store
+    command = ["IMPORT.COMMIT", import_id, store.get_object(max(store.list_objects(IMPORTED_PACK_PREFIX)))]
+    clients = [routed_client, secure.connect(primary.port, "shop1")]
+    for client in clients:
+        assert [client.call("MULTI"), client.call(*command)] == ["OK", "QUEUED"]
+    secure.set_rights("shop1", "write=shop1:*")
+    wait_for_log(primary, "reloaded the users", 2)
+    for client in clients:
+        client.expect_error("EXECABORT", "EXEC")

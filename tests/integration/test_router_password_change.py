@@ -76,6 +76,35 @@ def test_snapshot_with_a_replaced_password_gets_noauth(servers):
     client.expect_error("NOAUTH", "ROW.GET", "shop1:t", "key")
 
 
+def test_read_of_a_missing_snapshot_with_a_replaced_password_gets_noauth(servers):
+    connect_client, set_password = servers
+    clients = [connect_client() for _ in range(3)]
+    positions = [1, clients[1].read("SNAPSHOT.BEGIN").position + 1, clients[2].read("SNAPSHOT.BEGIN").position]
+    for user in ["admin", "shop1"]:  # A change of the user closes the snapshot's connection.
+        assert clients[2].call("AUTH", user, get_password(user)) == "OK"
+
+    def get_error_codes():
+        return [
+            get_error_code(reply)
+            for client, position in zip(clients, positions, strict=True)
+            for reply in client.call_pipelined([["ROW.GET", "shop1:t", "key", "SNAPSHOT", position]] * 2)
+        ]
+
+    assert get_error_codes() == ["EXPIRED"] * 6
+    set_password("another-password")
+    assert get_error_codes() == ["NOAUTH"] * 6
+
+
+def test_lost_snapshot_gets_expired_if_no_node_can_check_the_login(cluster):
+    secure = SecureCluster(cluster)
+    primary = secure.start_primary()
+    client = secure.connect(start_router(secure, primary).port, "shop1")
+    client.read("SNAPSHOT.BEGIN")
+    primary.kill()
+    for _ in range(3):
+        client.expect_error("EXPIRED", "TABLE.LIST")
+
+
 @pytest.mark.heavy
 @pytest.mark.xfail(raises=AssertionError, reason="the successor first hashes each chosen password")
 def test_switchover_fails_no_write_of_users_with_chosen_passwords(cluster):

@@ -55,7 +55,10 @@ RoutedRequest* CommandDispatcher::try_add_request(RequestType type, TimePoint ar
 }
 
 bool CommandDispatcher::try_start_read(const Request& request, size_t following_count) {
-  if (const auto error = check_snapshot_name(request.read, client_, snapshot_.get_pinned_position())) {
+  const auto error = check_snapshot_name(request.read, client_, snapshot_.get_pinned_position());
+  const bool is_snapshot_lost = snapshot_.is_in_snapshot() && snapshot_.get_upstream() == nullptr;
+  if ((error || is_snapshot_lost) && !try_recheck_login(request.read.arrival_time)) return false;
+  if (error) {
     reject_request(error->reason, error->code);
     return true;
   }
@@ -81,6 +84,18 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
   pipeline_.update_memory(*read);
   return true;
+}
+
+bool CommandDispatcher::try_recheck_login(TimePoint arrival_time) {
+  const RouterContext& context = session_.context;
+  if (!context.options.requires_login || arrival_time <= login_check_time_ || !context.balancer.has_usable_node()) {
+    return true;
+  }
+  if (!pipeline_.is_empty()) return false;
+  login_check_time_ = std::max(arrival_time, context.get_time());
+  is_login_check_optional_ = true;
+  verify_login(*session_.account->login_command, user_, arrival_time);
+  return false;
 }
 
 void CommandDispatcher::pass_barrier(const ReadRequest& read) {
@@ -321,8 +336,10 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
 
 void CommandDispatcher::finish_login(RoutedRequest& request) {
   const std::unique_ptr<LoginRequest> login = std::move(pending_login_);
-  if (!login) {  // It precedes CLIENT LIST or CLIENT KILL.
-    prerequisite_error_ = is_error(request.reply) ? request.reply : "";
+  if (!login) {  // It precedes a request that the router answers itself.
+    if (!std::exchange(is_login_check_optional_, false)) {
+      prerequisite_error_ = is_error(request.reply) ? request.reply : "";
+    }
     if (!is_error(request.reply, "WRONGPASS")) return;
     prerequisite_error_ = kNoAuthReply;
     is_authenticated_ = false;

@@ -65,6 +65,9 @@ class CommandDispatcher {
   bool try_start_login(const Request& request);
   // `command` is an encoded AUTH of `user`. Requires an empty pipeline.
   void verify_login(std::string command, std::string_view user, TimePoint arrival_time);
+  // For a read that the router refuses itself, although only a node knows whether it is due NOAUTH instead. Returns
+  // false if the read has to wait for the check. If no node answers, the login stays valid.
+  bool try_recheck_login(TimePoint arrival_time);
   // Requires an empty pipeline.
   void pass_barrier(const ReadRequest& read);
   bool try_start_diagnostic_command(const Request& request);
@@ -85,6 +88,8 @@ class CommandDispatcher {
   bool is_authenticated_;
   bool is_closing_ = false;
   bool are_waits_shortened_ = false;
+  bool is_login_check_optional_ = false;       // The check in progress is that of try_recheck_login().
+  TimePoint login_check_time_ = kDistantPast;  // Its last check covers the reads that had arrived by then.
   ReadForwarder reads_{session_};
   WriteForwarder writes_{session_};
   SnapshotForwarder snapshot_{session_};
