@@ -23,7 +23,13 @@ So clearing the array on each new chain of trust was rejected. Instead, the firs
 highest one delivered before.
 
 The first version failed its test: a read that was waiting for the restarted node had already taken the old position, and got `BEHIND`. The array now has a generation, and such a read is repeated.
-A read can still be refused between a restarted follower's first report and the first report that qualifies.
+Between a restarted follower's first report and the first report that qualifies, reads still carry the old position. A node answers `DIVERGED` to that at once, which tells
+a client to drop a token that it never sent. The router now holds such a read until the positions are replaced. As for any other missing position, it gets `BEHIND` if its `WAIT` ends first.
+
+## Token checks
+
+The Python client and `Session.php` checked a token with `TABLE.LIST LIMIT 1` before a write. That reply raised the position of all tenants, so frequent checks approached the rejected single position.
+They now send `LIMIT 0`, which belongs to no tenant and which 0.4.0 accepts too. The effect on latency was not measured.
 
 ## Cost
 

@@ -17,7 +17,8 @@ use TypeError;
  */
 final class Session
 {
-    private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
+    /** It lists no table, so a router does not make other tenants' reads wait for its position. */
+    private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 0];
     private const POSITION_ERROR = '/^\w+ position=(\d+) /';
 
     /** The last $position that the database itself has reported. */

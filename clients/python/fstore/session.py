@@ -187,7 +187,7 @@ class Session(Reader, Writer[int]):
 
     def _send_write(self, commands: Sequence[Command]) -> Any:
         # The write's position would replace a token that this database has to refuse with DIVERGED.
-        token_check = ("TABLE.LIST", "LIMIT", 1, "AFTER", self.position) if self._has_unverified_token else None
+        token_check = ("TABLE.LIST", "LIMIT", 0, "AFTER", self.position) if self._has_unverified_token else None
         try:
             return self._router.route_write(commands, token_check)
         except PositionError as error:

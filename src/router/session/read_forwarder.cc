@@ -106,6 +106,12 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
     if (context_.is_stopping) {
       session_.pipeline.hold_reply(*request, kStoppingReply);
+    } else if (request->has_diverged && !update_tenant_position(*request)) {
+      if (ReadWaits::has_wait_expired(*request, context_.get_time())) {
+        session_.pipeline.hold_reply(*request, "-BEHIND no node has the position that the router has delivered\r\n");
+      } else {
+        has_unsent_request_ = true;
+      }
     } else if (node != nullptr &&
                (node == node_with_checkpoint || ReadWaits::has_wait_expired(*request, context_.get_time()))) {
       send_request(*request, *node);
@@ -138,6 +144,7 @@ bool ReadForwarder::update_tenant_position(RoutedRequest& request) const {
   if (std::exchange(request.position_generation, generation) == generation) return false;
   request.tenant_position = request.type == RequestType::kSnapshotBegin ? positions.get_highest_position()
                                                                         : positions.get_position(request.tenants);
+  request.has_diverged = false;
   return true;
 }
 
@@ -285,6 +292,12 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   }
   // The attempt may have required a position of a history that has been replaced since.
   if ((is_error(reply, "BEHIND") || is_error(reply, "DIVERGED")) && update_tenant_position(request)) return true;
+  // The position is neither the client's token nor one that it has seen, so the read waits for its replacement.
+  if (is_error(reply, "DIVERGED") && request.options.token == 0 && request.options.after.value_or(0) == 0 &&
+      request.tenant_position > session_.position) {
+    request.has_diverged = true;
+    return true;
+  }
   const bool has_waited = ReadWaits::is_wait_refusal(reply);
   // Another node would give a tenant more than its limit.
   const bool is_overloaded = is_error(reply, "UNAVAILABLE") && !is_error(reply, "UNAVAILABLE tenant ");

@@ -7,7 +7,8 @@ void add_read_tenants(const ReadRequest& read, const TenantRule& rule, TenantSet
     tenants.add_tenant(rule.get_tenant_name(read.rows[index]));
   }
   if (read.type == ReadRequest::Type::kScan) tenants.add_tenant(rule.get_tenant_name(read.table));
-  if (read.type == ReadRequest::Type::kListTables) {
+  // Clients check a token with LIMIT 0, whose reply shows no table.
+  if (read.type == ReadRequest::Type::kListTables && read.limit != 0) {
     const std::string_view name = rule.get_tenant_name(read.prefix);
     const bool has_one_tenant = rule.depth != 0 && name.size() < read.prefix.size();
     has_one_tenant ? tenants.add_tenant(name) : tenants.add_all_tenants();

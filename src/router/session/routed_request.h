@@ -51,6 +51,7 @@ struct RequestFields {
   bool was_login_rejected = false;    // A node has answered WRONGPASS.
   bool is_wait_long = false;          // It has waited for longer than the default of WAIT.
   bool was_stale_on_arrival = false;  // Of `reply`, although the router did not hold it back.
+  bool has_diverged = false;          // A node has answered DIVERGED to `tenant_position`.
   uint32_t argument_count = 0;
   Affinity affinity;
   BackendMask tried_nodes = 0;

@@ -79,6 +79,11 @@ TEST_F(RouterTenantPositionTest, ReplyForManyOrUnknownTenantsRaisesAllPositions)
   }
 }
 
+TEST_F(RouterTenantPositionTest, TokenCheckRaisesThePositionOfNoTenant) {
+  complete_request("TABLE.LIST LIMIT 0 AFTER 11", make_row_reply(11));
+  EXPECT_EQ(get_required_position("ROW.GET a:t k"), 0);
+}
+
 TEST_F(RouterTenantPositionTest, SnapshotReadRaisesThePositionAndStaysPinned) {
   send_commands("SNAPSHOT.BEGIN");
   const Forwarded begin = take_request();
@@ -129,6 +134,29 @@ TEST_F(RouterTenantPositionTest, ReadThatRequiredAReplacedPositionIsRepeated) {
     send_reply(repeat, make_row_reply(15));
     EXPECT_EQ(reader->input, make_row_reply(15));
   }
+}
+
+// After a rollback, a follower can serve before any report replaces the positions.
+TEST_F(RouterTenantPositionTest, ReadWithoutATokenWaitsForTheReplacementOfADivergedPosition) {
+  complete_request("ROW.PUT a:t k v", ":20\r\n");
+  const auto send_diverged_read = [&](std::string_view command) {
+    std::shared_ptr<Peer> reader = connect_client();
+    send_commands(command, reader.get());
+    send_reply(take_request(), "-DIVERGED\r\n");
+    return reader;
+  };
+  EXPECT_EQ(send_diverged_read("ROW.GET a:t k AFTER 19")->input, "-DIVERGED\r\n");
+  EXPECT_THAT(send_diverged_read("ROW.GET a:t k AFTER 0 WAIT 0")->input, StartsWith("-BEHIND "));
+
+  const std::shared_ptr<Peer> reader = send_diverged_read("ROW.COUNT a:t AFTER 0");
+  run_for(200ms);
+  EXPECT_THAT(reader->input, IsEmpty());
+  process_.trust.delivered_positions.replace_positions(1000, false);
+  run_for(200ms);
+  const Forwarded repeat = take_requests().at(0);
+  EXPECT_THAT(repeat.text, StartsWith("ROW.COUNT a:t AFTER 1000"));
+  send_reply(repeat, make_row_reply(1000));
+  EXPECT_EQ(reader->input, make_row_reply(1000));
 }
 
 // Position 20 may be in a gap of the new history, for which a node replies DIVERGED.
