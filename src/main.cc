@@ -15,6 +15,7 @@
 #include "admin/cli/help.h"
 #include "admin/cli/history_command.h"
 #include "admin/cli/inspect_command.h"
+#include "admin/cli/log_node_command.h"
 #include "admin/cli/logging_options.h"
 #include "admin/cli/node_command.h"
 #include "admin/cli/purge_command.h"
@@ -75,6 +76,7 @@ int run_command_line(int argument_count, char** arguments) {
   int exit_code = EXIT_SUCCESS;
   add_node_commands(app, exit_code);
   add_router_command(app, exit_code);
+  add_log_node_command(app, exit_code);
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);

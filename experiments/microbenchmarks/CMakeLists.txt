@@ -30,3 +30,6 @@ endif()
 
 fstore_add_microbenchmark(device_reads --merchants 20 --data-mib 16 --cache-mib 1 --aging-seconds 2 --seconds 2)
 target_link_libraries(device_reads PRIVATE fstore_support CLI11::CLI11)
+
+fstore_add_microbenchmark(quorum_commit --seconds 0.1)
+target_link_libraries(quorum_commit PRIVATE fstore_quorum_client CLI11::CLI11)

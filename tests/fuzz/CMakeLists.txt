@@ -22,3 +22,6 @@ fstore_add_fuzzer(page ${format_directory}/page.cc ${format_directory}/page_comp
 fstore_add_fuzzer(peer ${PROJECT_SOURCE_DIR}/src/cache/peer/peer_protocol.cc)
 fstore_add_fuzzer(request ${PROJECT_SOURCE_DIR}/src/server/resp/request_parser.cc)
 target_link_libraries(request_fuzzer PRIVATE absl::strings)
+file(GLOB log_node_sources ${PROJECT_SOURCE_DIR}/src/quorum/member/*.cc)
+fstore_add_fuzzer(log_node ${log_node_sources})
+target_link_libraries(log_node_fuzzer PRIVATE fstore_metrics fstore_quorum_protocol fstore_support)

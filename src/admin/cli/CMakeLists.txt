@@ -1,3 +1,3 @@
 fstore_add_library(cli fstore_admin_history fstore_copy fstore_process fstore_purge fstore_repair
                    fstore_router_process fstore_status fstore_transfer
-                   absl::strings CLI11::CLI11)
+                   fstore_quorum_process absl::strings CLI11::CLI11)

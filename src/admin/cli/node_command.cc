@@ -64,15 +64,8 @@ std::string convert_copy_count(std::string& text) {
 Status validate_addresses(const NodeArguments& arguments) {
   const Result<SocketAddress> address = resolve_address(arguments.listen_address);
   FSTORE_RETURN_IF_ERROR(address);
-  if (!address->is_loopback() && arguments.security.users_path.empty() && !arguments.allow_anonymous) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--listen {} is not a loopback address, and anyone who reaches it could read and write; pass "
-                      "--users-file, or --allow-anonymous to accept that",
-                      arguments.listen_address);
-  }
-  if (!address->is_loopback() && !arguments.security.users_path.empty() && arguments.security.tls_key_path.empty()) {
-    spdlog::warn("without --tls-cert, passwords and rows cross the network unencrypted");
-  }
+  FSTORE_RETURN_IF_ERROR(
+      check_listener_protection(arguments.listen_address, *address, arguments.security, arguments.allow_anonymous));
   const std::string& advertised = arguments.options.node.advertise_address;
   if (advertised.empty() && address->is_wildcard()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -1,5 +1,7 @@
 #include "admin/cli/security_options.h"
 
+#include <spdlog/spdlog.h>
+
 #include "admin/cli/client_options.h"
 
 namespace fstore {
@@ -23,9 +25,13 @@ void add_tls_server_options(CLI::App& command, SecurityOptions& options) {
   certificate->needs(add_file_option(command, "--tls-key", options.tls_key_path, "Its PEM key")->needs(certificate));
 }
 
-void add_security_options(CLI::App& command, SecurityOptions& options) {
+void add_listener_security_options(CLI::App& command, SecurityOptions& options) {
   add_file_option(command, "--users-file", options.users_path, "Require AUTH as one of these users; see `fstore user`");
   add_tls_server_options(command, options);
+}
+
+void add_security_options(CLI::App& command, SecurityOptions& options) {
+  add_listener_security_options(command, options);
   add_client_options(command, options.replication, "Replication from the primary");
 }
 
@@ -39,6 +45,21 @@ void append_security_arguments(const SecurityOptions& options, std::vector<std::
     if (!value.empty()) arguments.insert(arguments.end(), {name, value});
   }
   if (options.replication.uses_tls) arguments.emplace_back("--tls");
+}
+
+Status check_listener_protection(std::string_view listen_text, const SocketAddress& address,
+                                 const SecurityOptions& options, bool allow_anonymous) {
+  if (address.is_loopback()) return {};
+  if (options.users_path.empty() && !allow_anonymous) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {} is not a loopback address, and anyone who reaches it could read and write; pass "
+                      "--users-file, or --allow-anonymous to accept that",
+                      listen_text);
+  }
+  if (!options.users_path.empty() && options.tls_key_path.empty()) {
+    spdlog::warn("without --tls-cert, passwords and rows cross the network unencrypted");
+  }
+  return {};
 }
 
 }  // namespace fstore

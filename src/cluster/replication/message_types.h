@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/replication/message_coding.h"
+#include "storage/format/message_coding.h"
 
 namespace fstore {
 

@@ -32,4 +32,7 @@ Result<FileDescriptor> listen_on_address(std::string_view address);
 // Returns a non-blocking socket with TCP_NODELAY. It becomes writable when the attempt ends; SO_ERROR has the outcome.
 Result<FileDescriptor> start_connecting(const SocketAddress& address);
 
+// Returns HOST:PORT or [IPV6]:PORT of a connected socket, or an empty string.
+std::string get_peer_address(int descriptor);
+
 }  // namespace fstore

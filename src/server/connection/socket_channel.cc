@@ -69,12 +69,15 @@ Task<Result<std::string>> SocketChannel::receive_reply_line(TimePoint deadline) 
   co_return line.substr(0, line.size() - 2);
 }
 
-void SocketChannel::send_message(SharedBytes message) {
-  if (failure_) return;
+void SocketChannel::check_peer_right() {
   if (peer_.refresh_user() && !peer_.get_permissions().has_right(Right::kReplicate)) {
     fail_channel("the peer's user has lost the right 'replicate'", ErrorCode::kPermissionDenied);
-    return;
   }
+}
+
+void SocketChannel::send_message(SharedBytes message) {
+  check_peer_right();
+  if (failure_) return;
   unsent_bytes_ += kHeaderBytes + message->size();
   unsent_.push_back(encode_header(message->size()));
   unsent_.push_back(std::move(message));
@@ -149,6 +152,7 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
       is_drained_ = true;
     }
   }
+  check_peer_right();
   if (failure_) co_return tl::unexpected(*failure_);
   co_return Status();
 }

@@ -21,7 +21,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   static constexpr size_t kMaxPeerMessageBytes = kMiB;
   static constexpr size_t kMaxSubscriberMessageBytes = 64 * kKiB;
 
-  // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel, and so does sending one
+  // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel, and so does any message
   // after `peer` has lost Right::kReplicate.
   SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer = Login(nullptr));
   ~SocketChannel() override;
@@ -36,6 +36,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
 
  private:
   void handle_events(uint32_t events) override;
+  void check_peer_right();
   void send_queued_buffers();
   // Appends to `buffer` until it has `size` bytes.
   Task<Status> fill_buffer(std::string& buffer, size_t size, Duration idle_timeout);

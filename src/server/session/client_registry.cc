@@ -1,31 +1,14 @@
 #include "server/session/client_registry.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
-#include <sys/socket.h>
 
-#include <array>
+#include "runtime/base/address.h"
 
 namespace fstore {
 namespace {
 
 // Readers take the registry's lock for each new connection, so a listing releases it after this many entries.
 constexpr size_t kEntriesPerLock = 256;
-
-std::string get_peer_address(int descriptor) {
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t length = sizeof(storage);
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (getpeername(descriptor, address, &length) != 0 ||
-      getnameinfo(address, length, host.data(), host.size(), port.data(), port.size(),
-                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
-    return {};
-  }
-  return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
-                                       : fmt::format("{}:{}", host.data(), port.data());
-}
 
 }  // namespace
 

@@ -166,6 +166,8 @@ enum class ObjectType : uint8_t {
   kCopyClaim = 15,
   kVerifiedPacks = 251,
   kPurgeDeadlines = 252,
+  kLogDiskHeader = 240,  // This and the next only on the disks of log nodes.
+  kLogFrame = 241,
   kLeaseTimers = 253,
   kPendingErasure = 254,
   kHotPages = 255,  // Only on local disks.

@@ -1,0 +1,1 @@
+fstore_add_library(quorum_client fstore_metrics fstore_net fstore_quorum_protocol)

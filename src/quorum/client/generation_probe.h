@@ -1,0 +1,12 @@
+#pragma once
+
+#include "quorum/client/member_link.h"
+
+namespace fstore::quorum {
+
+// Succeeds once kQuorumSize members have replied that the generation is open. No candidate had then recovered it at
+// the time of the call. Together with a committed position that its primary reports for the same generation after that
+// time, this proves freshness. The members' replies alone prove nothing: the primary may have switched generations.
+Task<Status> confirm_generation_is_open(MemberLinks& links, const GenerationMembers& members, TimePoint deadline);
+
+}  // namespace fstore::quorum

@@ -1,0 +1,1 @@
+fstore_add_library(quorum_member fstore_metrics fstore_net fstore_quorum_protocol)

@@ -1,0 +1,1 @@
+fstore_add_library(quorum_process fstore_process fstore_quorum_member)

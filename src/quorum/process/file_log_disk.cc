@@ -1,0 +1,129 @@
+#include "quorum/process/file_log_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+
+namespace fstore::quorum {
+namespace {
+
+constexpr std::string_view kFileName = "fstore-log";
+constexpr size_t kTransferBytes = kMiB;
+
+// Direct I/O needs aligned memory.
+char* get_thread_buffer() {
+  struct alignas(kBlockBytes) Buffer {
+    std::array<char, kTransferBytes> bytes;
+  };
+  thread_local const auto buffer = std::make_unique<Buffer>();
+  return buffer->bytes.data();
+}
+
+tl::unexpected<Error> make_file_error(std::string_view action, const std::string& path) {
+  const bool is_full = errno == ENOSPC || errno == EDQUOT || errno == EFBIG;
+  return make_error(is_full ? ErrorCode::kStoreFull : ErrorCode::kUnavailable, "cannot {} {}: {}", action, path,
+                    describe_errno(errno));
+}
+
+// An earlier process may have created any of the entries without syncing it, so this is done at every start.
+Status sync_directories(std::filesystem::path directory) {
+  for (bool is_required = true;; directory = directory.parent_path(), is_required = false) {
+    const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    // An ancestor may be unreadable, or on a read-only file system.
+    if ((!descriptor.is_open() || fsync(descriptor.get()) != 0) && (is_required || errno == EIO)) {
+      return make_file_error("sync", directory);
+    }
+    if (directory == directory.root_path()) return {};
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileLogDisk>> FileLogDisk::open_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  const std::filesystem::path resolved = error ? directory : std::filesystem::canonical(directory, error);
+  if (error) return make_error(ErrorCode::kUnavailable, "cannot create {}: {}", directory.string(), error.message());
+  const std::string path = resolved / kFileName;
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) return make_file_error("open", path);
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return make_error(ErrorCode::kUnavailable, "another log node uses {}", path);
+    return make_file_error("lock", path);
+  }
+  struct stat attributes{};
+  if (fstat(file.get(), &attributes) != 0 || fsync(file.get()) != 0) return make_file_error("sync", path);
+  FSTORE_RETURN_IF_ERROR(sync_directories(resolved));
+  FileDescriptor frame_file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!frame_file.is_open()) return make_file_error("open", path);
+  for (const int descriptor : {file.get(), frame_file.get()}) (void)fcntl(descriptor, F_SETFL, O_DIRECT);
+  const uint64_t initial_bytes = static_cast<uint64_t>(attributes.st_size) / kBlockBytes * kBlockBytes;
+  return std::unique_ptr<FileLogDisk>(new FileLogDisk(std::move(file), std::move(frame_file), path, initial_bytes));
+}
+
+FileLogDisk::FileLogDisk(FileDescriptor file, FileDescriptor frame_file, std::string path, uint64_t initial_bytes)
+    : file_(std::move(file)),
+      frame_file_(std::move(frame_file)),
+      path_(std::move(path)),
+      initial_bytes_(initial_bytes) {
+  frame_loop_.start_thread("log-sync");
+  background_loop_.start_thread("log-erase");
+}
+
+FileLogDisk::~FileLogDisk() {
+  frame_loop_.stop();
+  background_loop_.stop();
+}
+
+Future<Status> FileLogDisk::write_blocks(uint64_t offset, std::string bytes) {
+  Promise<Status> promise;
+  frame_loop_.post([this, promise, offset, bytes = std::move(bytes)]() mutable {
+    promise.set_value(write_and_sync(frame_file_, {offset, bytes.size()}, bytes));
+  });
+  return promise.get_future();
+}
+
+Future<Status> FileLogDisk::zero_blocks(Extent extent) {
+  Promise<Status> promise;
+  background_loop_.post([this, promise, extent]() mutable { promise.set_value(write_and_sync(file_, extent, "")); });
+  return promise.get_future();
+}
+
+Future<Result<std::string>> FileLogDisk::read_blocks(Extent extent) {
+  Promise<Result<std::string>> promise;
+  background_loop_.post([this, promise, extent]() mutable { promise.set_value(read_extent(extent)); });
+  return promise.get_future();
+}
+
+Status FileLogDisk::write_and_sync(const FileDescriptor& file, Extent extent, std::string_view bytes) const {
+  char* buffer = get_thread_buffer();
+  for (uint64_t written_bytes = 0; written_bytes < extent.byte_count;) {
+    const size_t byte_count = std::min<uint64_t>(kTransferBytes, extent.byte_count - written_bytes);
+    const size_t copied_bytes = bytes.copy(buffer, byte_count, std::min<uint64_t>(written_bytes, bytes.size()));
+    std::fill(buffer + copied_bytes, buffer + byte_count, '\0');
+    const ssize_t result = pwrite(file.get(), buffer, byte_count, static_cast<off_t>(extent.offset + written_bytes));
+    if (result < 0 && errno != EINTR) return make_file_error("write", path_);
+    written_bytes += std::max<ssize_t>(result, 0);
+  }
+  if (fdatasync(file.get()) != 0) return make_file_error("sync", path_);
+  return {};
+}
+
+Result<std::string> FileLogDisk::read_extent(Extent extent) const {
+  char* buffer = get_thread_buffer();
+  std::string bytes;
+  bytes.reserve(extent.byte_count);
+  while (bytes.size() < extent.byte_count) {
+    const size_t byte_count = std::min<uint64_t>(kTransferBytes, extent.byte_count - bytes.size());
+    const ssize_t result = pread(file_.get(), buffer, byte_count, static_cast<off_t>(extent.offset + bytes.size()));
+    if (result < 0 && errno != EINTR) return make_file_error("read", path_);
+    if (result == 0) return make_error(ErrorCode::kCorrupt, "{} has been truncated", path_);
+    bytes.append(buffer, std::max<ssize_t>(result, 0));
+  }
+  return bytes;
+}
+
+}  // namespace fstore::quorum

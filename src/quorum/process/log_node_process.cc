@@ -1,0 +1,85 @@
+#include "quorum/process/log_node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "quorum/process/login_handshake.h"
+
+namespace fstore::quorum {
+namespace {
+
+// Each node has one or two.
+constexpr size_t kMaxConnectionCount = 4096;
+// For the TLS handshake, and then for the login.
+constexpr Duration kHandshakeTimeout = 10s;
+
+}  // namespace
+
+LogNodeProcess::LogNodeProcess(MemberOptions options, std::unique_ptr<FileLogDisk> disk, NodeSecurity& security,
+                               FileDescriptor listener, MetricsListener metrics_listener)
+    : security_(security), disk_(std::move(disk)), member_(std::move(options), *disk_) {
+  monitoring_.emplace(std::move(metrics_listener), loop_, static_cast<Endpoints&>(*this));
+  loop_.post([this, socket = std::move(listener)]() mutable { tasks_.spawn(run_member(std::move(socket))); });
+  loop_.start_thread("log-node");
+}
+
+LogNodeProcess::~LogNodeProcess() {
+  monitoring_->stop();
+  loop_.stop();
+  listener_.reset();
+  disk_.reset();
+}
+
+Task<> LogNodeProcess::run_member(FileDescriptor listener) {
+  if (const Status status = co_await member_.open_disk(); !status) co_return fatal_error_.set_value(status.error());
+  const auto add_connection = [this](size_t /*thread_index*/, Socket socket) {
+    ++connection_count_;
+    loop_.post([this, socket = std::move(socket)]() mutable { tasks_.spawn(serve_socket(std::move(socket))); });
+  };
+  listener_.emplace(
+      std::move(listener), loop_,
+      Listener::Options{1, std::min(kMaxConnectionCount, count_available_descriptors()), &security_, kHandshakeTimeout,
+                        rejected_connection_count_, failed_handshake_count_,
+                        [this] { return connection_count_.load(); }, add_connection, &anonymous_connections_});
+  spdlog::info("serving disk {:016x}", member_.describe_member().disk_id);
+  fatal_error_.set_value(co_await member_.get_file().get_failure());
+}
+
+Task<> LogNodeProcess::serve_socket(Socket socket) {
+  std::unique_ptr<Channel> channel =
+      co_await accept_channel(loop_, std::move(socket), security_.get_authenticator(), anonymous_connections_,
+                              get_current_time() + kHandshakeTimeout);
+  if (channel) co_await member_.serve_channel(std::move(channel));
+  --connection_count_;
+}
+
+std::vector<Metric> LogNodeProcess::collect_metrics() {
+  const Description description = member_.describe_member();
+  const auto make_metric = [](std::string_view name, std::string_view help, auto value) {
+    return Metric{fmt::format("fstore_log_node_{}", name), help, static_cast<double>(value)};
+  };
+  std::vector<Metric> metrics = {
+      {"fstore_log_node_sync_duration_seconds", "Time to write and sync a frame",
+       member_.get_file().get_sync_durations()},
+      make_metric("capacity_bytes", "Size up to which the log file grows", description.capacity_bytes),
+      make_metric("used_bytes", "Part of the log file that is not free", description.used_bytes),
+      make_metric("full", "1 while a batch waits for space", member_.get_file().is_full()),
+      make_metric("connections", "Open connections", connection_count_.load()),
+      make_metric("rejected_connections_total", "Connections over the limit", rejected_connection_count_.load()),
+      make_metric("failed_handshakes_total", "Failed TLS handshakes", failed_handshake_count_.load())};
+  for (const GenerationStatus status :
+       {GenerationStatus::kOpen, GenerationStatus::kSealed, GenerationStatus::kRestarted}) {
+    metrics.push_back(make_metric("generations", "Generations on the disk",
+                                  std::ranges::count(description.generations, status, &GenerationState::status)));
+    metrics.back().labels.emplace_back("status", get_status_name(status));
+  }
+  return metrics;
+}
+
+HttpResponse LogNodeProcess::answer_health() { return make_text_response(200, "ok"); }
+
+HttpResponse LogNodeProcess::answer_readiness(const HttpFields& query) {
+  if (!query.empty()) return make_text_response(400, "a log node takes no parameters");
+  return listener_ ? make_text_response(200, "ready") : make_text_response(503, "reading the log file");
+}
+
+}  // namespace fstore::quorum

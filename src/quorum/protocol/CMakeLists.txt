@@ -1,0 +1,1 @@
+fstore_add_library(quorum_protocol fstore_format)

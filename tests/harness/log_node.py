@@ -1,0 +1,107 @@
+"""`fstore log-node`, and a client of its messages that shares no code with the server."""
+
+import ctypes
+import io
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+from harness.client import Client
+from harness.cluster import Cluster, Node, format_options
+from harness.ports import format_address
+from harness.waiting import wait_until
+
+_XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+_XXH3.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
+_XXH3.restype = ctypes.c_uint64
+
+
+class MessageType(IntEnum):
+    DESCRIBE = 128
+    CREATE = 130
+    APPEND = 131
+    PROBE = 132
+    SEAL = 133
+    READ = 134
+    TRIM = 135
+    DELETE = 136
+
+
+class GenerationState(NamedTuple):
+    status: str
+    first_index: int
+    end_index: int
+    batches: list[bytes]
+
+
+def encode_field(field: int | bytes) -> bytes:
+    if isinstance(field, bytes):
+        return encode_field(len(field)) + field
+    return bytes([field]) if field < 0x80 else bytes([field & 0x7F | 0x80]) + encode_field(field >> 7)
+
+
+def read_integer(payload: io.BytesIO) -> int:
+    byte = payload.read(1)[0]
+    return byte if byte < 0x80 else byte & 0x7F | read_integer(payload) << 7
+
+
+class GenerationClient:
+    """Sends the requests for one generation on a connection that has logged in."""
+
+    GENERATION_ID = (1, 2, 3, 4)
+
+    def __init__(self, client: Client) -> None:
+        assert client.call("REPLICATE") == "OK"
+        self.client = client
+
+    def send_message(self, message_type: MessageType, *fields: int | bytes) -> None:
+        envelope = b"FSTR\1" + bytes([message_type]) + b"".join(map(encode_field, fields))
+        envelope += struct.pack("<Q", _XXH3(envelope, len(envelope)))
+        self.client.socket.sendall(struct.pack("<I", len(envelope)) + envelope)
+
+    def receive_payload(self) -> io.BytesIO:
+        header = self.client.stream.read(4)
+        if not header:
+            raise ConnectionResetError("the log node closed the connection")
+        return io.BytesIO(self.client.stream.read(struct.unpack("<I", header)[0])[6:-8])
+
+    def receive_state(self) -> GenerationState:
+        payload = self.receive_payload()
+        *_, status, first_index, end_index, batch_count = [read_integer(payload) for _ in range(9)]
+        batches = [payload.read(read_integer(payload)) for _ in range(batch_count)]
+        return GenerationState(["unknown", "open", "sealed", "restarted"][status], first_index, end_index, batches)
+
+    def send_request(self, message_type: MessageType, argument: int = 0) -> GenerationState:
+        self.send_message(message_type, 1, *self.GENERATION_ID, argument)
+        return self.receive_state()
+
+    def create_generation(self) -> None:
+        self.send_message(MessageType.DESCRIBE, 1)
+        payload = self.receive_payload()
+        _, process_id = read_integer(payload), read_integer(payload)
+        assert self.send_request(MessageType.CREATE, process_id).status == "open"
+
+    def send_batch(self, index: int, batch: bytes) -> None:
+        self.send_message(MessageType.APPEND, *self.GENERATION_ID, index, batch)
+
+    def append_batch(self, index: int, batch: bytes) -> None:
+        self.send_batch(index, batch)
+        assert self.receive_state().end_index == index + 1
+
+
+def spawn_log_node(cluster: Cluster, **options: object) -> Node:
+    """Starts `fstore log-node` without waiting for it. It is not one of `cluster.nodes`."""
+    port = cluster.reserve_ports()
+    defaults = {"listen": format_address(port), "data_dir": cluster.directory / f"log-node-{port}"}
+    arguments = [cluster.binary, "log-node", *format_options(defaults | options)]
+    return cluster.own_process(Node(port, arguments, cluster.directory / f"log-node-{port}.log", cluster._resources))
+
+
+def wait_for_log_node(node: Node) -> Node:
+    def answers_ping() -> bool:
+        node.assert_running()
+        with Client(node.port) as client:
+            return bool(client.call("PING") == "PONG")
+
+    wait_until(answers_ping, f"{node} answers")
+    return node

@@ -1,0 +1,1 @@
+fstore_add_test(quorum fstore_cluster fstore_quorum_client fstore_quorum_member)
