@@ -47,6 +47,18 @@ No violation at any of these bounds. Unless stated, there are two terms, one gen
 | A reader, one write | 0.76 million |
 | A reader, two generations, one write, no restarts | 0.41 million |
 
+These are too large for every test run, and `--long` selects them. Each was explored once.
+
+| Bounds | States |
+| --- | --- |
+| Three writes, collection, an unreachable member | 14.3 million |
+| Three terms, collection | 38.1 million |
+| Three terms, three writes, collection, no restarts | 3.1 million |
+| Two generations, one write, deletion | 7.2 million |
+| Two generations, restarts in the first | 2.2 million |
+| Three generations, no restarts | 1.1 million |
+| A reader | 10.6 million |
+
 The model names 40 rules, and removing any one gives a counterexample. For five of them it is a takeover that can never finish: a create that is not
 durable, a root that names a member without the generation, a deletion before the root has changed, the deletion of a later term's generation, and waiting for all members.
 The other 35 are checked with the liveness assertion off, so each loses a write, forks the log or serves a stale read.
