@@ -31,6 +31,28 @@ A member that cannot read it counts as "unknown".
 The model has three distinct members. In reality two addresses can lead to one process, and an operator can clone a disk to replace a lost one. Each member therefore
 knows the generation under an id that includes the hash of its address in the root. Any other process or disk answers "unknown".
 
+## First measurement
+
+`quorum_commit --seconds 30 --rates 10000 --max-uncommitted-batches N` runs three log nodes and an open-loop writer of 550-byte rows in one process, without
+a primary or a client. Three alternating runs on an idle 32-core AMD EPYC virtual machine, with all files on one ext4 device and under 0.1 s of steal time per run:
+
+| | Median, µs | p99, µs | Batches/s |
+| --- | --- | --- | --- |
+| One write with `fdatasync` (six runs) | 105 to 173 | 222 to 283 | |
+| The same, three at a time | 199 to 284 | 370 to 466 | |
+| A probe's round trip to two members | 100 to 127 | 167 to 227 | |
+| Commit, one batch in flight | 596, 649, 736 | 1,262, 1,344, 1,999 | 2,000 to 2,500 |
+| Commit, two batches in flight | 758, 827, 804 | 1,959, 1,777, 1,823 | 3,000 to 3,300 |
+
+The median is 2.2 to 2.7 times one round trip plus one sync, and the goal is 1.5. The guess that a second batch in flight would help was wrong: a member
+syncs one frame at a time, so the second batch only queues, and closes before later rows could join it. It also took a third more CPU time.
+
+A cycle of about 0.43 ms gives a median of one and a half cycles, because a row first waits for the batch before it. Sharing the device and the handover to the sync
+thread account for the rest of the gap. Not tried yet:
+
+- Overlapping syncs. A power loss can then leave a hole before an intact frame, so each frame would have to record how much was synced when it was written.
+- Submitting the write from the network thread, with `O_DSYNC` and asynchronous I/O, and polling instead of sleeping.
+
 ## Mistakes
 
 - The writer first took its batches and then waited for space. On a full disk it could then never write the empty frame that lets the last frame be erased. Found while writing

@@ -24,7 +24,7 @@ struct Options {
   std::vector<uint64_t> rates = {100, 10'000, 50'000};
   double seconds = 10;
   size_t row_bytes = 550;
-  uint64_t max_uncommitted_batches = 2;
+  uint64_t max_uncommitted_batches = 1;
 };
 
 TimePoint get_deadline() { return get_current_time() + 60s; }
