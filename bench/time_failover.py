@@ -83,10 +83,15 @@ def measure_event(nodes: list[Node], router: Node, event: str) -> dict[str, tupl
             if event == "pause":
                 primary.resume()
     if event in ("kill", "stop"):
+        primary.wait_for_exit()
         primary.restart()
     primary.wait_for_info(role="follower", state="serving")
+    # A client that follows redirections writes only to these two nodes.
+    used = [
+        future for node, future in zip(nodes, direct, strict=True) if node is primary or node.has_info(role="primary")
+    ]
     return {
-        "direct": summarize_writes([write for future in direct for write in future.result()], event, event_time),
+        "direct": summarize_writes([write for future in used for write in future.result()], event, event_time),
         "routed": summarize_writes(routed.result(), event, event_time),
     }
 
