@@ -30,6 +30,8 @@ If both clocks are ahead, or the store's clock steps back, the lifetime is longe
 - `Date` and the expiry are truncated to seconds, so no attempt starts with less than 2.5 s left.
 - Deletions have their own thread and connections. The background ones shrink to 2 per thread during slow downloads, where deletions would
   expire in the queue. This is from reading the code, not from a measurement.
+- Those are 64 connections. `fstore import --abort` queued 1,000 deletions, and with 451 packs and 600 ms per DELETE they expired in the queue. It now sends 64 at a time.
+- A confirmation lasts for twice the store's latency, so a slow store prolonged the lifetime: to 6 s with reads of 1 s. The client now caps it at 5 s from the call.
 - A policy on `s3:authType`, and the page store of 0.4.0, refuse presigned requests. An upgrade would have filled such a store, so the client
   then signs the headers and warns once.
 - Temporary credentials go into `X-Amz-Security-Token`. Error messages omit the query.

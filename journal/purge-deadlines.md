@@ -15,9 +15,19 @@ so an early expiry takes two wrong clocks. Both ends use the root's `Last-Modifi
 A primary reads the object once, after its claim. One that was running during the purge has exact ages anyway.
 
 The printed time was derived from the times of kept checkpoints, which a primary's wrong clock could have made early. It is now always one
-window, the widest gap and 1 s after the purge. The object stores that time minus the window: a longer `--keep` is an explicit request to keep states.
+window, the widest gap and 1 s after the purge. The object stores only the time of the purge: a longer `--keep` is an explicit request to keep states.
 
-Open: a store that refuses every PUT has no new primary, so its collector still uses only the ages. So does a primary that finds the object damaged; it logs that.
+## What an independent test found
+
+Each case is in `tests/faults/test_purge_deadlines.py`.
+
+- **A full store** has no new root, so `Last-Modified` does not give its time. Its collector takes `Date` instead. A proxy may set that header, so the primary does not.
+- **A damaged object** was ignored. It was last written after every purge that it held, so a purge at its modification time is an upper bound.
+  Counting all downtime instead would have let one wrong clock expire checkpoints that no purge concerns.
+- **A longer window** still postpones the deadline. Enforcing the old one would delete, irreversibly, the states that the operator has just asked to keep, for
+  example to undo a mistaken deletion. `fstore history --keep` now warns. The object first included the gap of the old window, so the time that
+  `--versions-only` printed was early by up to 1/24 of the new one.
+- **`--versions-only` never succeeded on a database in use.** It waited for every pack outside the catalog, including those that the history holds for checkpoints after the purge.
 
 ## `--timeout` on a full store
 

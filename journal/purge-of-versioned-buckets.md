@@ -19,4 +19,4 @@
   checkpoint, so `--versions-only` continues the last purge from its stored deadline instead.
 - **Backups.** Versioning is a backup's protection against a bad run, so `fstore copy` only prints a line. `--versions-only` needs no primary.
 
-`tests/faults/test_purge_of_versioned_bucket.py` runs on MinIO. Object Lock was not run; a denied DELETE stands for it.
+`tests/faults/test_purge_of_versioned_bucket.py` runs on MinIO. A denied DELETE stands for Object Lock there. One run with a legal hold also gave 3.

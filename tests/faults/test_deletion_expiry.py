@@ -1,5 +1,6 @@
 """A late DELETE has no effect, and no wrong clock makes the store refuse the timely ones."""
 
+import re
 import time
 from contextlib import closing
 from email.utils import formatdate
@@ -33,6 +34,17 @@ class HeaderSignatureOnlyHandler(GateRequestHandler):
             self.send_error(403)
         else:
             self.forward_request()
+
+
+class SlowRootHandler(GateRequestHandler):
+    def do_GET(self):  # noqa: N802
+        if self.path.endswith("/root"):
+            time.sleep(self.server.root_delay_s)
+        self.forward_request()
+
+    def do_DELETE(self):  # noqa: N802
+        self.server.lifetimes_s += [int(value) for value in re.findall(r"X-Amz-Expires=(\d+)", self.path)]
+        self.forward_request()
 
 
 def start_primary_behind_gate(cluster, handler=SkewedDateHandler, date_offset_s=0):
@@ -97,3 +109,13 @@ def test_garbage_is_collected_on_a_store_that_denies_presigned_requests(cluster)
     _, primary = start_primary_behind_gate(cluster, HeaderSignatureOnlyHandler)
     assert_garbage_is_collected(cluster, primary)
     assert primary.read_log().count("refused a presigned DELETE") == 1
+
+
+def test_slow_reads_of_the_root_do_not_prolong_a_deletion(cluster):
+    cluster.start_store()
+    gate = start_request_gate(cluster)
+    gate.RequestHandlerClass, gate.root_delay_s, gate.lifetimes_s = SlowRootHandler, 1, []
+    primary = cluster.start_primary(store=format_store_url(gate.port), create_history="0s", **SHORT_RETENTION)
+    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
+    assert_garbage_is_collected(cluster, primary)
+    assert max(gate.lifetimes_s) <= 5

@@ -12,6 +12,7 @@
 #include "admin/history/history_summary.h"
 #include "admin/history/schema_changes.h"
 #include "admin/history/window_change.h"
+#include "admin/purge/stored_deadlines.h"
 #include "runtime/metrics/logging.h"
 #include "runtime/metrics/rounded_text.h"
 #include "storage/metadata/first_segment.h"
@@ -140,6 +141,20 @@ Status store_window(DatabaseClient& database, Duration window, Duration timeout)
   return status;
 }
 
+// `root` precedes the longer `window`.
+void warn_about_postponed_erasure(DatabaseClient& database, const Root& root, Duration window) {
+  const KeptCheckpoint* oldest = root.history.find_oldest_readable();
+  if (oldest == nullptr) return;
+  const std::optional<purge::RewriteSummary> last_purge =
+      database.run_task(purge::read_last_purge(database.get_store())).value_or(std::nullopt);
+  if (!last_purge || last_purge->clean_checkpoint_id <= oldest->checkpoint.id) return;
+  spdlog::warn(
+      "--keep {} postpones the erasure of the rows that were purged up to position {}; --keep {} restores their "
+      "deadline",
+      format_duration(window), last_purge->first_checkpoint.point.position,
+      format_duration(std::chrono::milliseconds(root.history_window_ms)));
+}
+
 Status set_window(DatabaseClient& database, Duration window) {
   // Without a verified primary, as after a copy or on a full store, only access to the store can be checked.
   Status rights = check_import_right(database);
@@ -155,6 +170,7 @@ Status set_window(DatabaseClient& database, Duration window) {
     FSTORE_RETURN_IF_ERROR(database.check_interrupt());
   }
   FSTORE_RETURN_IF_ERROR(store_window(database, window, timeout));
+  if (is_longer) warn_about_postponed_erasure(database, *previous, window);
   if (!is_longer) FSTORE_RETURN_IF_ERROR(remove_expired_history(database, timeout));
   if (is_full) rights = check_import_right(database);
   if (!rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);

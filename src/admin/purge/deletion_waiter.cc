@@ -5,6 +5,7 @@
 
 #include "admin/inspect/stored_database.h"
 #include "admin/purge/stored_deadlines.h"
+#include "storage/metadata/held_packs.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::purge {
@@ -82,10 +83,18 @@ class DeletionWaiter {
   // Packs that become garbage after the first call are not awaited.
   Task<Status> list_old_packs(std::vector<std::string>& keys) {
     if (old_packs_ && old_packs_->empty()) co_return Status();
+    // The packs of the kept checkpoints from the clean one on have no purged rows, and stay for a whole window.
+    Root clean_root = root_;
+    std::erase_if(clean_root.history.checkpoints,
+                  [&](const KeptCheckpoint& kept) { return kept.checkpoint.id < summary_.clean_checkpoint_id; });
+    const Result<HeldPacks> clean_packs =
+        allow_retry_if_collected(co_await read_held_packs(store_, clean_root, catalog_));
+    FSTORE_CO_RETURN_IF_ERROR(clean_packs);
     absl::btree_set<PackId> packs;
     FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store_, {"packs/"}, [&](const ObjectSummary& object) {
       const std::optional<PackId> pack = parse_pack_key(object.key);
-      if (pack && !catalog_.packs.contains(*pack) && (!old_packs_ || old_packs_->contains(*pack)) &&
+      if (pack && !catalog_.packs.contains(*pack) && !clean_packs->contains(*pack) &&
+          (!old_packs_ || old_packs_->contains(*pack)) &&
           (!is_import_pack(*pack) || catalog_.is_import_closed(get_pack_import(*pack)))) {
         packs.insert(*pack);
       }

@@ -11,8 +11,9 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   FSTORE_CO_RETURN_IF_ERROR(stored_root);
   // The next kept checkpoint can follow the clean one by a whole gap.
   const uint64_t delay_ms =
-      kStoreTimeResolutionMs + HistoryPolicy(root.history_window_ms, get_wall_time_ms()).get_widest_gap_ms();
-  const uint64_t start_time_ms = stored_root->modification_time_ms.value_or(get_wall_time_ms()) + delay_ms;
+      root.history_window_ms + HistoryPolicy(root.history_window_ms, get_wall_time_ms()).get_widest_gap_ms();
+  const uint64_t start_time_ms =
+      stored_root->modification_time_ms.value_or(get_wall_time_ms()) + kStoreTimeResolutionMs;
 
   PutRequest request{std::string(kPurgeDeadlinesKey)};
   const Result<PurgeDeadlines> stored = co_await read_object_for_update<PurgeDeadlines>(store, request);
@@ -21,7 +22,7 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   const auto known =
       std::ranges::find(deadlines.entries, summary.clean_checkpoint_id, &PurgeDeadline::clean_checkpoint_id);
   if (known != deadlines.entries.end() && known->first_checkpoint == summary.first_checkpoint) {
-    const uint64_t deadline_ms = known->start_time_ms + root.history_window_ms;
+    const uint64_t deadline_ms = known->start_time_ms + delay_ms;
     const uint64_t now_ms = std::min(get_wall_time_ms(), stored_root->response_time_ms.value_or(UINT64_MAX));
     co_return std::chrono::milliseconds(deadline_ms - std::min(deadline_ms, now_ms));
   }
@@ -31,7 +32,7 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   deadlines.entries.push_back({summary.first_checkpoint, summary.clean_checkpoint_id, start_time_ms});
   request.body = share_bytes(encode_object(deadlines));
   FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
-  co_return std::chrono::milliseconds(delay_ms + root.history_window_ms);
+  co_return std::chrono::milliseconds(kStoreTimeResolutionMs + delay_ms);
 }
 
 Task<Result<std::optional<RewriteSummary>>> read_last_purge(ObjectStore& store) {

@@ -18,7 +18,8 @@
 namespace fstore::transfer {
 namespace {
 
-constexpr size_t kMaxConcurrentDeletionCount = 1000;
+// At most the connections that the client has for deletions, since a DELETE expires in the queue.
+constexpr size_t kMaxConcurrentDeletionCount = 64;
 
 std::string get_contents_key(LeaseId import) { return get_pack_key(get_first_import_pack(import) + UINT32_MAX); }
 

@@ -11,6 +11,7 @@
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/import_markers.h"
+#include "storage/metadata/purge_deadline_tracker.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
@@ -35,6 +36,7 @@ class FullStoreCollector {
         root_(root),
         log_end_(root.checkpoint.point),
         ages_(root.ages, roots.get_observation_time(root.ages)),
+        purge_deadlines_(store, root, PurgeDeadlineTracker::TimeSource::kDateHeader),
         collector_(store, roots, errors, options.retention, root, catalog, std::move(held_packs)) {
     collector_.keep_store_check_objects();
     collector_.note_published_packs(next_pack);
@@ -183,7 +185,9 @@ class FullStoreCollector {
     Root root = root_;
     DatabaseHistory& history = root.history;
     const DatabaseHistory candidates = co_await list_start_candidates(window);
-    const uint64_t start_id = policy.find_window_start(candidates, ages_.find_newest_checkpoint(candidates, window));
+    const uint64_t expired_id = std::max(ages_.find_newest_checkpoint(candidates, window),
+                                         purge_deadlines_.find_newest_checkpoint(candidates, window));
+    const uint64_t start_id = policy.find_window_start(candidates, expired_id);
     const Checkpoint oldest = root_.get_oldest_checkpoint();
     remove_checkpoints_before(policy.find_start_after_thinning(history, start_id, root_.history_window_ms), history,
                               exports);
@@ -211,6 +215,7 @@ class FullStoreCollector {
   std::optional<std::string> next_manifest_etag_;
   TimePoint next_manifest_time_;  // When `next_manifest_etag_` was first read.
   CheckpointAges ages_;
+  PurgeDeadlineTracker purge_deadlines_;
   GarbageCollector collector_;
 };
 

@@ -14,7 +14,8 @@ inline constexpr std::string_view kPurgeDeadlinesKey = "purges";
 struct PurgeDeadline {
   Checkpoint first_checkpoint;       // What was deleted up to its position is purged.
   uint64_t clean_checkpoint_id = 0;  // Only the checkpoints before it hold purged rows.
-  // A Unix time on the store's clock. The deadline is one window later, so that it follows a change of the window.
+  // A Unix time on the store's clock. The deadline follows after the current window and its widest gap between kept
+  // checkpoints.
   uint64_t start_time_ms = 0;
 
   static void visit_fields(auto& self, auto& archive) {

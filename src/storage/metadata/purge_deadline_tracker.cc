@@ -3,22 +3,42 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/backoff.h"
-#include "storage/format/purge_deadlines.h"
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
+namespace {
 
-PurgeDeadlineTracker::PurgeDeadlineTracker(ObjectStore& store, const Root& root) : store_(store) {
-  if (root.history.find_oldest_readable() != nullptr) tasks_.spawn(load_deadlines());
+// Replaces a damaged object by the latest deadline that it can have held: that of a purge at its modification time.
+Task<Result<PurgeDeadlines>> estimate_deadlines(ObjectStore& store, const Root& root) {
+  const Result<StoredObject> stored = co_await store.get_object({std::string(kPurgeDeadlinesKey)});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  const std::optional<uint64_t> modification_time_ms = stored->modification_time_ms;
+  PurgeDeadlines deadlines;
+  if (!modification_time_ms) co_return deadlines;
+  const uint64_t start_time_ms = *modification_time_ms + kStoreTimeResolutionMs;
+  const auto next = std::ranges::find_if(root.history.checkpoints,
+                                         [&](const KeptCheckpoint& kept) { return kept.time_ms >= start_time_ms; });
+  const Checkpoint& clean = next != root.history.checkpoints.end() ? next->checkpoint : root.checkpoint;
+  deadlines.entries.push_back({clean, clean.id, start_time_ms});
+  co_return deadlines;
+}
+
+}  // namespace
+
+PurgeDeadlineTracker::PurgeDeadlineTracker(ObjectStore& store, const Root& root, TimeSource time_source)
+    : store_(store) {
+  if (root.history.find_oldest_readable() != nullptr) tasks_.spawn(load_deadlines(root, time_source));
 }
 
 uint64_t PurgeDeadlineTracker::find_newest_checkpoint(const DatabaseHistory& history, Duration window) const {
   const KeptCheckpoint* oldest = history.find_oldest_readable();
+  const std::chrono::milliseconds gap(HistoryPolicy(to_milliseconds(window), get_wall_time_ms()).get_widest_gap_ms());
   uint64_t newest_id = 0;
   for (const auto& [clean_id, start_time] : start_times_) {
     // A deadline that has been met says nothing about the checkpoints that remain.
-    if (oldest == nullptr || oldest->checkpoint.id >= clean_id || get_current_time() - start_time < window) continue;
+    if (oldest == nullptr || oldest->checkpoint.id >= clean_id || get_current_time() - start_time < window + gap)
+      continue;
     for (const KeptCheckpoint& kept : history.checkpoints) {
       if (kept.is_retired() || kept.checkpoint.id < clean_id) continue;
       newest_id = kept.checkpoint.id;
@@ -28,25 +48,33 @@ uint64_t PurgeDeadlineTracker::find_newest_checkpoint(const DatabaseHistory& his
   return newest_id;
 }
 
-Task<> PurgeDeadlineTracker::load_deadlines() {
+Task<> PurgeDeadlineTracker::load_deadlines(Root root, TimeSource time_source) {
   for (Backoff backoff(1s, 1min);; co_await backoff.sleep()) {
-    const Status status = co_await try_load_deadlines();
-    if (status) co_return;
-    spdlog::warn("reading the deadlines of purges: {}", status.error().message);
+    Result<PurgeDeadlines> deadlines = co_await read_object<PurgeDeadlines>(store_, {std::string(kPurgeDeadlinesKey)});
+    if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return;
+    // The damage may be in transit, so the reads continue.
+    const bool is_damaged = has_error_code(deadlines, ErrorCode::kCorrupt);
+    if (is_damaged) {
+      spdlog::warn("estimating the deadlines of purges: {}", deadlines.error().message);
+      deadlines = co_await estimate_deadlines(store_, root);
+    }
+    Status status = deadlines.map([](const PurgeDeadlines&) {});
+    if (status) status = co_await set_deadlines(*deadlines, time_source);
+    if (status && !is_damaged) co_return;
+    if (!status) spdlog::warn("reading the deadlines of purges: {}", status.error().message);
   }
 }
 
-Task<Status> PurgeDeadlineTracker::try_load_deadlines() {
-  const Result<PurgeDeadlines> deadlines =
-      co_await read_object<PurgeDeadlines>(store_, {std::string(kPurgeDeadlinesKey)});
-  if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return Status();
-  FSTORE_CO_RETURN_IF_ERROR(deadlines);
+Task<Status> PurgeDeadlineTracker::set_deadlines(const PurgeDeadlines& deadlines, TimeSource time_source) {
   const Result<StoredObject> root = co_await store_.get_object({std::string(kRootKey)});
   FSTORE_CO_RETURN_IF_ERROR(root);
   const TimePoint now = get_current_time();
-  const uint64_t store_time_ms = std::min(root->modification_time_ms.value_or(0), store_.get_max_clock_time_ms(now));
+  const std::optional<uint64_t> reported_time_ms =
+      time_source == TimeSource::kDateHeader ? root->response_time_ms : root->modification_time_ms;
+  const uint64_t store_time_ms = std::min(reported_time_ms.value_or(0), store_.get_max_clock_time_ms(now));
   constexpr auto kMaxAge = std::chrono::duration_cast<std::chrono::milliseconds>(kMaxHistoryWindow);
-  for (const PurgeDeadline& deadline : deadlines->entries) {
+  start_times_.clear();
+  for (const PurgeDeadline& deadline : deadlines.entries) {
     const std::chrono::milliseconds age(static_cast<int64_t>(store_time_ms - deadline.start_time_ms));
     start_times_.emplace(deadline.clean_checkpoint_id, now - std::clamp(age, -kMaxAge, kMaxAge));
   }

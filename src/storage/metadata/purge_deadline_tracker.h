@@ -3,6 +3,7 @@
 #include <map>
 
 #include "runtime/base/task_group.h"
+#include "storage/format/purge_deadlines.h"
 #include "storage/format/root.h"
 #include "storage/object_store/object_store.h"
 
@@ -13,16 +14,21 @@ namespace fstore {
 // requires the wall clock to agree, so one wrong clock removes nothing early.
 class PurgeDeadlineTracker {
  public:
-  // Starts at once to read the deadlines. The store's time is the modification time of the root, so it is exact if
-  // `root` has just been written, and too early otherwise.
-  PurgeDeadlineTracker(ObjectStore& store, const Root& root);
+  enum class TimeSource : uint8_t {
+    kRootModificationTime,  // Exact if the root has just been written, and too early otherwise.
+    kDateHeader,            // For a store that refuses PUTs. A proxy may set it.
+  };
+
+  // Starts at once to read the deadlines and the store's time.
+  PurgeDeadlineTracker(ObjectStore& store, const Root& root,
+                       TimeSource time_source = TimeSource::kRootModificationTime);
 
   // Returns the id of the newest checkpoint of `history` whose predecessors are past a deadline, or 0.
   [[nodiscard]] uint64_t find_newest_checkpoint(const DatabaseHistory& history, Duration window) const;
 
  private:
-  Task<> load_deadlines();
-  Task<Status> try_load_deadlines();
+  Task<> load_deadlines(Root root, TimeSource time_source);
+  Task<Status> set_deadlines(const PurgeDeadlines& deadlines, TimeSource time_source);
 
   ObjectStore& store_;
   std::multimap<uint64_t, TimePoint> start_times_;  // By clean checkpoint id.

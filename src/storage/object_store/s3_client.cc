@@ -158,7 +158,7 @@ class S3Client final : public ObjectStore {
     FSTORE_CHECK(!request.key.empty() && request.version_id != "");  // They would address the bucket, or the object.
     S3Request deletion = make_request("DELETE", get_full_key(request.key));
     if (request.version_id) deletion.head.query["versionId"] = *request.version_id;
-    deletion.expiry_time = request.expiry_time.value_or(BootClock::now() + kDeletionLifetime);
+    deletion.expiry_time = std::min(request.expiry_time.value_or(kNoDeadline), BootClock::now() + kDeletionLifetime);
     return runners_.back().front().submit_request<void>(std::move(deletion), parse_delete_response);
   }
 
