@@ -1,4 +1,4 @@
-"""A candidate whose claim loses to a checkpoint asks the primary to suspend its writes again before it retries."""
+"""A planned switchover on a slow store, where the first claim loses to a checkpoint."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,6 +7,7 @@ import pytest
 
 from harness.client import get_error_code
 from harness.request_gate import GateRequestHandler, start_request_gate
+from harness.router import start_router
 from harness.store import format_store_url
 
 REQUEST_DELAY_S = 3.2
@@ -48,3 +49,26 @@ def test_repeated_claim_leaves_no_write_indeterminate(cluster):
             error_codes.add(get_error_code(client.call("ROW.PUT", "table", "key", "value")))
     assert promotion.result() == "OK"
     assert "INDETERMINATE" not in error_codes
+
+
+@pytest.mark.page_store
+def test_switchover_on_a_slow_store_fails_no_write(cluster):
+    primary, successor = cluster.start_primary(), cluster.start_follower(promotable=True)
+    primary.connect().write("TABLE.CREATE", "table")
+    router = start_router(cluster)
+    time.sleep(2)  # For the store check.
+    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 300})
+
+    def collect_errors(node):
+        client, errors = node.connect(), set()
+        while not promotion.done():
+            if get_error_code(reply := client.call("ROW.PUT", "table", "key", "value")):
+                errors.add(reply.text)
+        return errors
+
+    with ThreadPoolExecutor(3) as executor:
+        promotion = executor.submit(successor.connect().call, "PROMOTE")
+        direct_errors, routed_errors = executor.map(collect_errors, [primary, router])
+    assert promotion.result() == "OK"
+    assert routed_errors == set()
+    assert all(error.startswith(f"READONLY primary={successor.address}") for error in direct_errors), direct_errors

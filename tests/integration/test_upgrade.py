@@ -60,6 +60,24 @@ def assert_upgrade_is_refused(cluster, expected_text):
 
 
 @pytest.mark.released
+def test_versions_take_over_from_each_other(cluster, binary, released_binary):
+    cluster.binary = released_binary
+    primary = cluster.start_primary()
+    cluster.binary = binary
+    follower = cluster.start_follower(promotable=True)
+    tables = []
+    for action in ["kill", "kill", "stop", "stop"]:
+        primary.wait_for_info(connected_followers=1)
+        tables.append(b"t%d" % len(tables))
+        primary.connect().write("TABLE.CREATE", tables[-1])
+        getattr(primary, action)()
+        follower.wait_until_primary()
+        assert follower.connect().read_latest("TABLE.LIST") == tables
+        primary.restart()
+        primary, follower = follower, primary
+
+
+@pytest.mark.released
 def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
     cluster.binary = released_binary
     scenario = Scenario(cluster, is_long=False)

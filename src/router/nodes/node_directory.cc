@@ -191,6 +191,14 @@ void NodeDirectory::handle_probe_failure(Backend& node, const Error& error) {
   if (get_current_time() - node.receive_time >= kNodeTimeout - 1s) callbacks_.on_failure(node, Failure::kTimeout);
 }
 
+bool NodeDirectory::is_switchover_pending() const {
+  return primary_ == nullptr && std::ranges::any_of(backends_, [this](const auto& node) {
+           // A primary that stops may have no successor.
+           return node->report.node_id == last_primary_id_ && node->is_usable() && !node->is_silent &&
+                  (!node->report.is_draining || term_ > last_primary_term_);
+         });
+}
+
 void NodeDirectory::update_ranks() {
   const bool had_usable_node = balancer_.has_usable_node();
   const Backend* previous_primary = std::exchange(primary_, nullptr);
@@ -204,6 +212,8 @@ void NodeDirectory::update_ranks() {
     if (node.is_usable() && node.report.is_primary && node.report.term == term_ && !node.report.is_draining &&
         !node.is_silent && !node.has_refused_write) {
       primary_ = &node;
+      last_primary_id_ = node.report.node_id;
+      last_primary_term_ = term_;
     }
   }
   if (previous_primary != nullptr && primary_ != previous_primary) {

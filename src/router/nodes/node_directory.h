@@ -33,6 +33,8 @@ class NodeDirectory final : private NodeProber::Observer {
   [[nodiscard]] Backend* get_primary() const { return primary_; }
   // True if the previous primary ended or became silent without handing over, and has not answered since.
   [[nodiscard]] bool has_primary_failed() const { return failed_primary_id_ != 0; }
+  // True if the last primary still answers, and has suspended its writes for a successor.
+  [[nodiscard]] bool is_switchover_pending() const;
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] std::string get_database_id() const { return trust_.get_database_id(); }
   // The last times at which there was a primary, and a node that serves reads. Meaningful while there is none.
@@ -88,6 +90,8 @@ class NodeDirectory final : private NodeProber::Observer {
   NodeId failed_primary_id_ = 0;
   Term term_ = 0;
   TimePoint start_time_ = get_current_time();
+  NodeId last_primary_id_ = 0;
+  Term last_primary_term_ = 0;
   TimePoint primary_loss_time_ = kDistantPast;
   TimePoint node_loss_time_ = kDistantPast;
   TaskGroup tasks_;

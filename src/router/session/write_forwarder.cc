@@ -8,6 +8,8 @@ namespace {
 
 // It spans a failover with the default options.
 constexpr Duration kPrimaryTimeout = 3500ms;
+// For a planned switchover on a slow store. The sum is the default --write-timeout.
+constexpr Duration kSwitchoverExtension = 6500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
 constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
@@ -54,7 +56,8 @@ std::optional<std::string_view> WriteForwarder::check_waiting_write(RoutedReques
     outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
   }
   request.outage_deadline = std::max(request.arrival_time, *outage_start_time_) + kPrimaryTimeout;
-  if (context_.get_time() < request.outage_deadline) return std::nullopt;
+  const bool is_planned = indeterminate_term_ == 0 && context_.directory.is_switchover_pending();
+  if (context_.get_time() < request.outage_deadline + (is_planned ? kSwitchoverExtension : 0s)) return std::nullopt;
   is_order_lost_ = is_order_lost_ || (primary != nullptr && primary->report.term <= indeterminate_term_);
   return is_order_lost_ ? "-UNAVAILABLE an earlier write of this connection may still commit; reconnect\r\n"
                         : "-UNAVAILABLE the router reaches no primary\r\n";

@@ -47,6 +47,47 @@ TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
   EXPECT_EQ(read_stored_root().term, 1);
 }
 
+TEST_F(FailureDetectionTest, LogThatNoNodeCanReadCausesNoTakeover) {
+  put_row("k", "1");  // The segment with its cut stays unconfirmed.
+  for (const size_t index : {0, 1, 2}) inject_fault(index, StoreOperation::kGet, "log/", StoreFault::kFailRequest);
+  run_for(60s);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
+TEST_F(FailureDetectionTest, UnconfirmedSegmentsDoNotPostponeTakeover) {
+  inject_fault(0, StoreOperation::kGet, "log/0000000002/", StoreFault::kFailRequest);
+  for (int second = 0; second < 6; ++second, run_for(1s)) send_command(0, {"ROW.PUT", "t", "k", "1"});
+  EXPECT_TRUE(get_node(1).is_primary());
+}
+
+TEST_F(FailureDetectionTest, CandidateWhoseClaimGetsNoReplyIsReplaced) {
+  wait_for_checkpoint();
+  inject_fault(1, StoreOperation::kPut, "", StoreFault::kHoldResponse);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return !get_node(0).is_primary(); }));
+  EXPECT_TRUE(run_until([&] { return get_node(0).is_primary(); }, 7s));
+}
+
+TEST_F(FailureDetectionTest, IdleFollowerWithoutPrimaryListsRarelyAndStaysFresh) {
+  for (const size_t index : {0, 1}) get_node(index).crash();
+  run_for(10s);
+  const uint64_t initial_count = get_store(2).get_request_count(StoreOperation::kList);
+  for (int round = 0; round < 100; ++round, run_for(100ms)) {
+    ASSERT_LT(get_time() - get_snapshot(2)->freshness.servable.time, 1s);
+  }
+  EXPECT_LT(get_store(2).get_request_count(StoreOperation::kList) - initial_count, 20);
+}
+
+TEST_F(FailureDetectionTest, OfTwoPartitionedNodesTheOneThatClientsReachKeepsTheRole) {
+  get_node(2).crash();
+  get_cluster().isolate_node(1);
+  run_for(30s);
+  ASSERT_EQ(read_stored_root().term, 2);
+  for (int second = 0; second < 120; ++second, run_for(1s)) run_command(0, {"ROLE"});
+  EXPECT_TRUE(get_node(0).is_primary());
+  EXPECT_EQ(read_stored_root().term, 3);
+}
+
 TEST_F(FailureDetectionTest, PausedFollowerDoesNotTakeOverWhenItResumes) {
   get_node(1).pause();
   run_for(30s);

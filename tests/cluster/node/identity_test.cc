@@ -85,6 +85,14 @@ TEST_F(IdentityTest, CopyAtAddressOfCrashedPrimaryDoesNotDelayFailover) {
   EXPECT_EQ(read_row(1, "k"), R"("copied")");
 }
 
+TEST_F(IdentityTest, PrimaryOfCopyDoesNotReportItselfAsTheSuccessorOfTheOriginal) {
+  create_copy(kPrimary).start();
+  run_for(10s);
+  for (const size_t index : {0, 1, 2}) get_store(index).add_fault_rule({});
+  run_for(6500ms);
+  for (const size_t index : {0, 2}) EXPECT_EQ(get_status(index).primary_address, get_node(0).get_address());
+}
+
 TEST_F(IdentityTest, FollowerWithReadOnlyCredentialsVerifiesThePrimary) {
   for (const size_t index : {1, 2}) {
     get_store(index).add_fault_rule({kPut, "", StoreFault::kFailRequest, ErrorCode::kPermissionDenied});
