@@ -240,6 +240,7 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // The history of an idle database shrinks to its newest checkpoint. Idle cuts add only metadata to it.
     if (key == root_.history.held_pack_list_key || key == root_backup_key_ || key == kRootBackupMarkerKey) continue;
+    if (is_cutting && key.starts_with(kChallengeKeyPrefix)) continue;  // Each idle cut follows a takeover notice.
     if (is_cutting && !parse_pack_key(key) && was_in_history(key, max_age)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);

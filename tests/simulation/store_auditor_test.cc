@@ -37,8 +37,9 @@ class StoreAuditorTest : public testing::TestWithParam<int> {
   StoreAuditor auditor_{cluster_.get_bucket(), kRetention, verdict_};
 };
 
-TEST_P(StoreAuditorTest, IdlePartitionedClusterLeavesNoGarbage) {
-  EXPECT_TRUE(wait_for_no_garbage(/*is_predecessor_down=*/false));
+TEST_P(StoreAuditorTest, IdleCutsAreExemptOnlyWhileThePredecessorIsDown) {
+  EXPECT_TRUE(wait_for_no_garbage(/*is_predecessor_down=*/true));
+  EXPECT_FALSE(wait_for_no_garbage(/*is_predecessor_down=*/false));
   cluster_.reconnect_node(1);
   EXPECT_TRUE(wait_for_no_garbage(/*is_predecessor_down=*/false));
 }

@@ -80,6 +80,7 @@ TEST_F(FailureDetectionTest, IdleFollowerWithoutPrimaryListsRarelyAndStaysFresh)
 
 TEST_F(FailureDetectionTest, OfTwoPartitionedNodesTheOneThatClientsReachKeepsTheRole) {
   get_node(2).crash();
+  run_for(15s);  // The last contact of a client expires.
   get_cluster().isolate_node(1);
   run_for(30s);
   ASSERT_EQ(read_stored_root().term, 2);
