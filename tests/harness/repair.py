@@ -1,5 +1,8 @@
 """Faults of the root and its backups, and `fstore repair`."""
 
+from typing import Any
+
+from harness.cluster import Cluster, Node
 from harness.transfer import run_command, run_successfully
 from harness.waiting import wait_until
 
@@ -8,7 +11,7 @@ BACKUP_MARKER_SUFFIX = "0000000000000000.root"
 REFUSED_BACKUPS = {"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": ".root"}
 
 
-def list_root_backups(cluster):
+def list_root_backups(cluster: Cluster) -> list[str]:
     return sorted(
         key
         for key in cluster.store.list_objects("history/")
@@ -16,19 +19,19 @@ def list_root_backups(cluster):
     )
 
 
-def start_primary_without_backups(cluster, **options):
+def start_primary_without_backups(cluster: Cluster, **options: Any) -> Node:
     """The store refuses each backup of the root until its faults are set again."""
     cluster.start_store()
     cluster.page_store.set_faults(REFUSED_BACKUPS)
     return cluster.start_primary(**options)
 
 
-def damage_object(cluster, key):
+def damage_object(cluster: Cluster, key: str) -> None:
     body = cluster.store.get_object(key)
     cluster.store.put_object(key, body[:-1] + bytes([body[-1] ^ 1]))
 
 
-def assert_primary_refuses_to_start(cluster, expected_text="fstore repair"):
+def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fstore repair") -> None:
     """The node must name the remedy, and delete nothing but the objects of its store check."""
     keys = {key for key in cluster.store.list_objects() if "/0000000000/" not in key}
     node = cluster.spawn_node("primary")
@@ -39,10 +42,10 @@ def assert_primary_refuses_to_start(cluster, expected_text="fstore repair"):
     assert keys <= cluster.store.list_objects().keys()
 
 
-def repair_database(cluster, loses_data=False, **options):
+def repair_database(cluster: Cluster, loses_data: bool = False, **options: Any) -> str:
     """Checks that only the required options change the store, and that nothing is deleted. Returns the diagnosis."""
     objects = cluster.store.list_objects()
-    diagnosis = run_command(cluster, "repair", **options, **({"apply": True} if loses_data else {}))
+    diagnosis = run_command(cluster, "repair", *(["--apply"] if loses_data else []), **options)
     assert diagnosis.returncode == REPAIR_NEEDED_STATUS, diagnosis.stdout + diagnosis.stderr
     assert ("loss: none" in diagnosis.stdout) != loses_data, diagnosis.stdout
     assert cluster.store.list_objects() == objects
@@ -52,7 +55,7 @@ def repair_database(cluster, loses_data=False, **options):
     return diagnosis.stdout
 
 
-def repair_root_and_restart(cluster, primary, **options):
+def repair_root_and_restart(cluster: Cluster, primary: Node, **options: Any) -> None:
     """Follows the advice of a running `primary` whose root was overwritten."""
     wait_until(lambda: "fstore repair" in primary.read_log(), "the primary names the remedy")
     primary.kill()

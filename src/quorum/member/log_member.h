@@ -41,9 +41,9 @@ class LogMember {
   void handle_request(const ChannelPointer& channel, const Append& request, SharedBytes owner);
   template <typename Request>
   Task<> answer_request(Channel& channel, Request request);
-  Task<Description> execute_request(Describe request) const;
+  [[nodiscard]] Task<Description> execute_request(Describe request) const;
   Task<StateReply> execute_request(Create request);
-  Task<StateReply> execute_request(Probe request) const;
+  [[nodiscard]] Task<StateReply> execute_request(Probe request) const;
   Task<StateReply> execute_request(Seal request);
   Task<StateReply> execute_request(Read request);
   Task<StateReply> execute_request(Trim request);

@@ -126,7 +126,9 @@ Task<std::vector<std::string>> StoredGeneration::read_batches(BatchIndex index) 
     if (stored == frames_.end() || stored->first_index > index) break;
     // Adjacent frames take one read.
     Extent extent = stored->extent;
-    while (++stored != frames_.end() && stored->extent.offset == extent.get_end() && extent.byte_count < kFrameBytes) {
+    for (++stored;
+         stored != frames_.end() && stored->extent.offset == extent.get_end() && extent.byte_count < kFrameBytes;
+         ++stored) {
       extent.byte_count += stored->extent.byte_count;
     }
     byte_count += extent.byte_count;

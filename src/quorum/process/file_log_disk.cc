@@ -18,7 +18,7 @@ char* get_thread_buffer() {
   struct alignas(kBlockBytes) Buffer {
     std::array<char, kTransferBytes> bytes;
   };
-  thread_local const auto buffer = std::make_unique<Buffer>();
+  thread_local auto buffer = std::make_unique<Buffer>();
   return buffer->bytes.data();
 }
 

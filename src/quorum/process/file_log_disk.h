@@ -25,8 +25,8 @@ class FileLogDisk final : public LogDisk {
   FileLogDisk(FileDescriptor file, FileDescriptor frame_file, std::string path, uint64_t initial_bytes);
 
   // Writes `bytes`, and zeros up to the end of `extent`.
-  Status write_and_sync(const FileDescriptor& file, Extent extent, std::string_view bytes) const;
-  Result<std::string> read_extent(Extent extent) const;
+  [[nodiscard]] Status write_and_sync(const FileDescriptor& file, Extent extent, std::string_view bytes) const;
+  [[nodiscard]] Result<std::string> read_extent(Extent extent) const;
 
   const FileDescriptor file_;
   // The kernel reports a failed write-back once per open file, so the two threads must not share one.
