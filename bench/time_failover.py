@@ -112,7 +112,7 @@ def start_workload(cluster: Cluster, router: Node, options: argparse.Namespace) 
     command += ["--skip-load", "--route-writes", *format_options(load)]
     position = primary.get_info()["applied_position"]
     workload = cluster.own_process(Process(command, cluster.directory / "workload.log"))
-    wait_until(lambda: primary.get_info()["applied_position"] > position + 100, "the workload writes", 300)
+    wait_until(lambda: bool(primary.get_info()["applied_position"] > position + 100), "the workload writes", 300)
     return workload
 
 
