@@ -31,9 +31,14 @@ def damage_object(cluster: Cluster, key: str) -> None:
     cluster.store.put_object(key, body[:-1] + bytes([body[-1] ^ 1]))
 
 
+def list_database_objects(cluster: Cluster) -> dict[str, int]:
+    """Omits the objects of store checks, whose PUTs and DELETEs can take effect after their node was killed."""
+    return {key: size for key, size in cluster.store.list_objects().items() if "/0000000000/" not in key}
+
+
 def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fstore repair") -> None:
     """The node must name the remedy, and delete nothing but the objects of its store check."""
-    keys = {key for key in cluster.store.list_objects() if "/0000000000/" not in key}
+    keys = list_database_objects(cluster).keys()
     node = cluster.spawn_node("primary")
     wait_until(lambda: expected_text in node.read_log() or "primary of term" in node.read_log(), "the node decides")
     node.popen.kill()
@@ -44,11 +49,11 @@ def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fsto
 
 def repair_database(cluster: Cluster, loses_data: bool = False, **options: Any) -> str:
     """Checks that only the required options change the store, and that nothing is deleted. Returns the diagnosis."""
-    objects = cluster.store.list_objects()
+    objects = list_database_objects(cluster)
     diagnosis = run_command(cluster, "repair", *(["--apply"] if loses_data else []), **options)
     assert diagnosis.returncode == REPAIR_NEEDED_STATUS, diagnosis.stdout + diagnosis.stderr
     assert ("loss: none" in diagnosis.stdout) != loses_data, diagnosis.stdout
-    assert cluster.store.list_objects() == objects
+    assert list_database_objects(cluster) == objects
     run_successfully(cluster, "repair", apply=True, **options, **({"accept_data_loss": True} if loses_data else {}))
     assert objects.keys() <= cluster.store.list_objects().keys()
     assert "nothing to repair" in run_successfully(cluster, "repair", **options)

@@ -169,8 +169,9 @@ Task<> RootTracker::rewrite_root() {
   // The condition proves that no other node has updated the root.
   const Result<std::string> etag = co_await put_root(stored->root, stored->etag);
   if (etag) co_return spdlog::error("the root was unreadable; rewrote version {}", stored->root.version);
-  errors_.report_error("rewriting the unreadable root (if this lasts, stop this node and run fstore repair)",
-                       etag.error());
+  // ErrorReporter logs one error a second, and the failing reads of the root would displace this one.
+  spdlog::warn("rewriting the unreadable root: {}; if this lasts, stop this node and run fstore repair",
+               etag.error().message);
 }
 
 Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
