@@ -26,19 +26,18 @@ MUTATIONS: dict[str, list[Edit]] = {
     "term-in-root": [
         Edit(
             "cluster/primary/takeover.cc",
-            "co_await replica.roots.replace_root(std::move(current), std::move(claim), "
-            "std::move(should_abandon_claim))",
-            "(static_cast<void>(should_abandon_claim), StoredRoot{claim, current.etag})",
+            "co_await replica.roots.replace_root(current, std::move(*claim), should_abandon_claim)",
+            "StoredRoot{*claim, current.etag}",
         ),
-        Edit("cluster/primary/takeover.cc", "end.root_term != term", "end.root_term > term"),
-        Edit("cluster/primary/term_verifier.cc", "root.term != term_", "root.term > term_"),
+        Edit("cluster/store_log/store_log.cc", "end.root_term != claim.term", "end.root_term > claim.term"),
+        Edit("cluster/store_log/store_appender.cc", "root.term == first_slot_.term", "root.term <= first_slot_.term"),
         Edit("cluster/primary/primary.cc", "->term != term_", "->term > term_"),
     ],
     "sealing": [
         Edit(
-            "cluster/primary/takeover.cc",
-            "if (applied_slot.sequence > end.free_slot.sequence) continue;",
-            "if (term > 0) co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};",
+            "cluster/store_log/store_log.cc",
+            "if (replica_.engine.get_snapshot()->point.next_slot.sequence > slot.sequence) continue;",
+            "if (claim.term > 0) co_return LogEnd{end.time, end.position, {claim.term, slot.sequence}};",
         )
     ],
     "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
@@ -48,21 +47,24 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("cache/memory/page_cache.cc", "get_checkpoint_id() != updated_checkpoint_id_", "get_key().empty()")
     ],
     # Seals still link the terms, but no longer stop the old primary.
-    "seal-stops-writer": [Edit("cluster/primary/log_writer.cc", ".if_absent = true", ".if_absent = false")],
+    "seal-stops-writer": [
+        Edit(
+            "cluster/store_log/segment_uploader.cc",
+            "create_log_object(store_, slot, bytes)",
+            "store_.put_object({key, bytes})",
+        )
+    ],
     "root-reread-after-sealing": [
         Edit(
-            "cluster/primary/takeover.cc",
-            "    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {",
-            "    if (etag && end.free_slot.term + 1 == term) {\n"
-            "      co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};\n"
-            "    }\n"
-            "    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {",
+            "cluster/store_log/store_log.cc",
+            "hints.own_first_slot = {claim.term, slot.sequence};",
+            "co_return LogEnd{end.time, end.position, {claim.term, slot.sequence}};",
         )
     ],
     "permanent-seals": [Edit("cluster/checkpoint/garbage_collector.cc", "!is_seal &&", "(is_seal || true) &&")],
     "floor-check": [
         Edit(
-            "cluster/replication/log_tailer.cc",
+            "cluster/store_log/log_tailer.cc",
             'co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);',
             "",
         )
@@ -81,19 +83,19 @@ MUTATIONS: dict[str, list[Edit]] = {
     "term-verification": [
         Edit(
             "cluster/primary/term_verifier.cc",
-            "  const Result<StoredRoot> stored =",
+            "  const Result<bool> is_current =",
             "  for (WaitingProbe& probe : std::exchange(probes, {})) probe.send_reply(probe.reply);\n"
-            "  const Result<StoredRoot> stored =",
+            "  const Result<bool> is_current =",
         )
     ],
     # A deposed primary answers CONFLICT, EXISTS and NOTABLE from old data.
     "failed-write-waits-for-commit": [
         Edit(
             "cluster/primary/sequencer.cc",
-            "  sequenced.sequence = writer_.request_segment();",
+            "  sequenced.batch_index = writer_.request_batch();",
             "  if (sequenced_.size() == 1 && sequenced.record.empty())\n"
             "    send_reply(sequenced.write.reply, sequenced.result);\n"
-            "  sequenced.sequence = writer_.request_segment();",
+            "  sequenced.batch_index = writer_.request_batch();",
         )
     ],
     "final-read-check": [

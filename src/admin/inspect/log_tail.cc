@@ -4,8 +4,9 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
+#include "storage/log/log_objects.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/history_reader.h"
-#include "storage/metadata/log_slots.h"
 
 namespace fstore::inspect {
 namespace {
@@ -39,9 +40,9 @@ class LogReader {
 
   // Keeps only the seals and the tail.
   Task<Status> list_slots() {
-    co_return co_await visit_objects(store_, {"log/"}, [this](const ObjectSummary& object) {
+    co_return co_await visit_objects(store_, {kLogKeyPrefix}, [this](const ObjectSummary& object) {
       const std::optional<LogSlot> slot = parse_log_key(object.key);
-      if (slot && (object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot))
+      if (slot && (is_seal_size(object.size) || *slot >= root_.checkpoint.point.next_slot))
         listed_sizes_.emplace(*slot, object.size);
       return true;
     });
@@ -53,14 +54,13 @@ class LogReader {
     std::set<Term> sealed_terms;
     std::vector<std::string> keys;
     for (const auto& [slot, size] : listed_sizes_) {
-      if (slot.term >= end_term || size != kEnvelopeBytes) continue;
+      if (slot.term >= end_term || !is_seal_size(size)) continue;
       sealed_terms.insert(slot.term);
       keys.push_back(get_log_key(slot));
     }
     for (Term term = root_.origins.empty() ? 1 : root_.origins.back().first_term; term < end_term; ++term) {
-      const std::string key = get_log_key({term, 0});
       if (!sealed_terms.contains(term)) {
-        findings_.add_problem(key.substr(0, key.rfind('/') + 1), "the seal of this term is missing");
+        findings_.add_problem(get_log_key_prefix(term), "the seal of this term is missing");
       }
     }
     co_return co_await run_concurrently(keys.size(), kReadAheadCount,
@@ -119,7 +119,7 @@ class LogReader {
 
   [[nodiscard]] bool is_listed_as_seal(LogSlot slot) const {
     const auto entry = listed_sizes_.find(slot);
-    return entry != listed_sizes_.end() && entry->second == kEnvelopeBytes;
+    return entry != listed_sizes_.end() && is_seal_size(entry->second);
   }
   [[nodiscard]] bool starts_later_term(LogSlot slot) const {
     return listed_sizes_.contains({slot.term + 1, slot.sequence});
@@ -169,7 +169,7 @@ Task<Result<LogTail>> follow_log_tail(ObjectStore& store, const Root& root, Find
         return Status();
       });
   if (!position && !is_damage(position.error())) co_return tl::unexpected(position.error());
-  if (!position) findings.add_problem("log/", position.error().message);
+  if (!position) findings.add_problem(kLogKeyPrefix, position.error().message);
   co_return tail;
 }
 

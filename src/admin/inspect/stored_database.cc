@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "engine/prewarm/hot_set.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
@@ -131,7 +132,7 @@ Task<Result<Root>> read_root(ObjectStore& store) {
     has_database_object = parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
     return !has_database_object;
   };
-  for (const char* prefix : {"checkpoints/", "log/", "packs/"}) {
+  for (const char* prefix : {"checkpoints/", kLogKeyPrefix, "packs/"}) {
     if (co_await visit_objects(store, {prefix}, check_object) && has_database_object) co_return root;
   }
   co_return make_error(ErrorCode::kInvalidArgument, "--store names no fstore database: it has no object '{}'",

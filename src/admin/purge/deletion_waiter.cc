@@ -5,6 +5,7 @@
 
 #include "admin/inspect/stored_database.h"
 #include "admin/purge/stored_deadlines.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -60,7 +61,7 @@ class DeletionWaiter {
       co_return remainder;
     }
     FSTORE_CO_RETURN_IF_ERROR(co_await list_old_packs(remainder.keys));
-    for (const char* prefix : {"checkpoints/", "log/"}) {
+    for (const char* prefix : {"checkpoints/", kLogKeyPrefix}) {
       FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store_, {prefix}, [&](ObjectSummary object) {
         if (is_old_metadata(object)) remainder.keys.push_back(std::move(object.key));
         return remainder.keys.size() < kMaxKeyCount;
@@ -108,7 +109,7 @@ class DeletionWaiter {
   [[nodiscard]] bool is_old_metadata(const ObjectSummary& object) const {
     const Checkpoint& first = summary_.first_checkpoint;
     if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
-      return *slot < first.point.next_slot && object.size != kEnvelopeBytes;
+      return *slot < first.point.next_slot && !is_seal_size(object.size);
     }
     const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
     if (!name || name->term == 0) return false;

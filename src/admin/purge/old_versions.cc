@@ -2,6 +2,7 @@
 
 #include "admin/inspect/stored_database.h"
 #include "admin/purge/deletion_waiter.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -21,7 +22,7 @@ class VersionDeleter {
     FSTORE_CO_RETURN_IF_ERROR(co_await retry_step([&] { return read_metadata(); }));
     store_.set_key_namespace({});  // The listings have stored keys.
     Status status;
-    for (const char* prefix : {"packs/", "log/", "checkpoints/", "hot-set"}) {
+    for (const char* prefix : {"packs/", kLogKeyPrefix, "checkpoints/", "hot-set"}) {
       if (status) status = co_await delete_versions(prefix);
     }
     store_.set_key_namespace(root_.key_namespace);

@@ -1,8 +1,10 @@
 #include "admin/repair/surviving_log.h"
 
 #include "admin/repair/store_inventory.h"
-#include "storage/metadata/log_slots.h"
+#include "storage/log/log_objects.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore::repair {
 
@@ -23,14 +25,12 @@ Task<Status> SurvivingLog::load_segment(LogSlot slot) {
 Task<Status> SurvivingLog::load_entries(LogSlot first_slot) {
   if (first_loaded_slot_ && *first_loaded_slot_ <= first_slot) co_return Status();
   first_loaded_slot_ = first_slot;
-  std::string preceding_key = get_log_key({first_slot.term, std::max<uint64_t>(first_slot.sequence, 1) - 1});
-  if (first_slot.sequence == 0) preceding_key.resize(preceding_key.rfind('/') + 1);
-  const auto objects = co_await list_objects_after(store_, "log/", preceding_key);
+  const auto objects = co_await list_objects(store_, make_log_list_request(first_slot));
   FSTORE_CO_RETURN_IF_ERROR(objects);
   std::vector<LogSlot> slots;
   for (const ObjectSummary& object : *objects) {
     const std::optional<LogSlot> slot = parse_log_key(object.key);
-    const bool is_seal = object.size == kEnvelopeBytes;
+    const bool is_seal = is_seal_size(object.size);
     if (slot && entries_.try_emplace(*slot, Entry{is_seal}).second && !is_seal) slots.push_back(*slot);
   }
   co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "runtime/base/coverage.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/import_markers.h"
 #include "storage/object_store/listing.h"
 
@@ -128,7 +129,7 @@ bool GarbageCollector::is_import_closed(LeaseId import) const {
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
   if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
-    const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that resumes.
+    const bool is_seal = is_seal_size(object.size);  // It must stop a deposed primary however late that resumes.
     return !is_seal && *slot < get_listed_log_end();
   }
   if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
@@ -231,10 +232,10 @@ Task<Status> GarbageCollector::sweep_log() {
     continuation_token = std::move(page.continuation_token);
     return (has_old_slot || page.objects.empty()) && !is_queue_full();
   };
-  if (!is_queue_full()) FSTORE_CO_RETURN_IF_ERROR(co_await visit_pages(store_, {"log/"}, collect_page));
+  if (!is_queue_full()) FSTORE_CO_RETURN_IF_ERROR(co_await visit_pages(store_, {kLogKeyPrefix}, collect_page));
   if (!continuation_token || is_queue_full()) co_return Status();
   if (!log_token_) log_token_ = std::move(continuation_token);
-  Status status = co_await sweep_pages("log/", log_token_, kMaxPagesPerSweep);
+  Status status = co_await sweep_pages(kLogKeyPrefix, log_token_, kMaxPagesPerSweep);
   if (!status && status.error().code != ErrorCode::kUnavailable) log_token_.reset();
   co_return status;
 }

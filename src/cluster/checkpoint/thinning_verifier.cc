@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/metadata/log_slots.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {

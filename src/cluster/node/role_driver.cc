@@ -206,7 +206,7 @@ void RoleDriver::start_following() {
 void RoleDriver::create_follower() {
   if (follower_) return;
   follower_ = std::make_unique<Follower>(
-      replica_, environment_.transport, tailer_, verifier_,
+      replica_, environment_.transport, log_, verifier_,
       SubscriberInfo{options_.advertise_address, responder_.get_node_id(), kNewestStoredFormat});
 }
 
@@ -218,7 +218,7 @@ void RoleDriver::start_leading(const Leadership& leadership) {
   is_primary_ = true;
   replica_.engine.certify_freshness(leadership.log_end.get_freshness());
   replica_.errors.mark_started();
-  primary_ = std::make_unique<Primary>(replica_, options_.get_primary_options(), leadership, *publisher_,
+  primary_ = std::make_unique<Primary>(replica_, log_, options_.get_primary_options(), leadership, *publisher_,
                                        *options_.tenants, log_capacity_, environment_.checkpoint, random_());
   coordinator_link_.emplace(publisher_->get_cache_coordinator(), replica_.membership);
   const std::string& predecessor = leadership.predecessor_address;
@@ -253,7 +253,7 @@ Task<Status> RoleDriver::open_database_and_check_vacancy() {
 
 Task<Status> RoleDriver::compare_with_primary() {
   const TimePoint next_time = get_current_time() + options_.failover_timeout / kTrialsPerTimeout;
-  const Status status = co_await run_trial(replica_, tailer_, find_primary_stall().value_or(StalledWork()),
+  const Status status = co_await run_trial(replica_, log_, find_primary_stall().value_or(StalledWork()),
                                            static_cast<uint32_t>(random_()));
   co_await sleep_until(next_time);
   co_return status;
@@ -269,7 +269,7 @@ Task<Status> RoleDriver::prepare_takeover() {
                                                        {options_.primary.checkpoint.retention}));
   if (!follower_) {
     role_tasks_.spawn(follow_if_start_fails());
-    co_await tailer_.catch_up();  // It has then loaded the catalog too.
+    co_await log_.catch_up();  // It has then loaded the catalog too.
     co_return co_await store_checker_.wait_for_result();
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());  // It began when the node started.
@@ -295,7 +295,7 @@ Task<Status> RoleDriver::prepare_takeover() {
     FSTORE_CO_RETURN_IF_ERROR(co_await log);
     FSTORE_CO_RETURN_IF_ERROR(co_await checkpoints);
   } else if (is_urgent || !is_fresh()) {
-    co_await tailer_.catch_up();
+    co_await log_.catch_up();
   }
   if (is_urgent && !catalog.is_ready()) co_return Status();
   const Status status = co_await catalog;
@@ -363,10 +363,8 @@ Task<Status> RoleDriver::claim_term() {
   record_rare_branch(reason);
   spdlog::info("taking over from term {} ({})", term, reason);
   publisher_ = std::make_unique<LogPublisher>(replica_, responder_, term + 1, options_.membership);
-  std::optional<PendingLogWrite> pending_seal;
-  Result<Leadership> leadership =
-      co_await take_over(replica_, environment_.transport, tailer_, *current, options_.advertise_address, random_(),
-                         pending_seal, reported_end_, [this] { return machine_.should_abandon_claim(); });
+  Result<Leadership> leadership = co_await take_over(replica_, log_, *current, options_.advertise_address, random_(),
+                                                     reported_end_, [this] { return machine_.should_abandon_claim(); });
   FSTORE_CO_RETURN_IF_ERROR(leadership);
   leadership_ = std::move(*leadership);
   co_return Status();

@@ -8,6 +8,7 @@
 #include "cluster/node/role_machine.h"
 #include "cluster/primary/takeover_trial.h"
 #include "cluster/replication/follower.h"
+#include "cluster/store_log/store_log.h"
 #include "storage/metadata/store_checker.h"
 
 namespace fstore {
@@ -87,7 +88,7 @@ class RoleDriver {
   PrimaryVerifier& verifier_;
   std::mt19937_64 random_;
   RoleMachine machine_;
-  LogTailer tailer_{replica_};
+  StoreLog log_{replica_, environment_.transport};
   StoreChecker store_checker_;
   std::unique_ptr<Follower> follower_;
   std::unique_ptr<LogPublisher> publisher_;

@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "cluster/primary/lease_expiry.h"
-#include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
 namespace {
 constexpr Duration kCutPollInterval = 10ms;
-constexpr Duration kSealPollInterval = 10ms;
 // A starting node reads this many in under 30 s with the latency of S3.
 constexpr uint64_t kMaxTailSegmentCount = 40'000;
 // A cut comes early when the active memtable takes this fraction of the overlay limit.
@@ -17,26 +15,9 @@ constexpr size_t kEarlyCutDivisor = 4;
 // The same for the estimate that the shares of the overlay count, which can be far higher.
 constexpr size_t kEstimatedEarlyCutDivisor = 2;
 
-// Returns the sequence of the seal, which is in `slot` or later. It does not resume if that slot may have been
-// collected.
-Task<uint64_t> find_seal(const Replica& replica, LogSlot slot) {
-  while (true) {
-    const Result<StoredObject> object =
-        co_await read_log_object(replica.store, *replica.roots.get_newest_root(), slot, Priority::kControl);
-    if (object && decode_object<Seal>(*object->body)) {
-      const Result<StoredRoot> stored = co_await replica.roots.read_root();
-      if (stored && stored->root.get_oldest_log_slot().sequence <= slot.sequence) co_return slot.sequence;
-    } else if (object && decode_segment(object->body)) {
-      ++slot.sequence;
-      continue;
-    }
-    co_await sleep_for(kSealPollInterval);
-  }
-}
-
 }  // namespace
 
-Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
+Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options, const Leadership& leadership,
                  LogPublisher& publisher, TenantRegistry& tenants, FairSemaphore& log_capacity,
                  Executor& checkpoint_executor, uint64_t random_seed)
     : replica_(replica),
@@ -44,13 +25,12 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
       term_(leadership.root.root.term),
       publisher_(publisher),
       checkpoint_executor_(checkpoint_executor),
-      writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
-              leadership.log_end.position,
+      appender_(
+          log.open_appender(leadership.log_end, [this](Duration duration) { publisher_.record_log_write(duration); })),
+      writer_(*appender_, leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
-               [this](Duration duration) { publisher_.record_log_write(duration); },
-               [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
-               [] { return get_wall_time_ms(); }, [this](uint64_t sequence) { return confirm_term(sequence); }}),
-      verifier_(replica, term_, writer_),
+               [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); }}),
+      verifier_(replica.errors, *appender_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
                  {options.write_timeout, options.overlay_limit_bytes}),
@@ -61,7 +41,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   writer_.set_gap_length(leadership.root.root.choose_term_gap_length(leadership.log_end.position, get_wall_time_ms()));
   publisher_.start_term(writer_, verifier_);
   // The first segment marks the start of the term even if the store loses or overwrites the seal.
-  if (!leadership.predecessor_address.empty()) writer_.request_segment();
+  if (!leadership.predecessor_address.empty()) writer_.request_batch();
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(replica_.roots.repair_damaged_roots());
@@ -82,44 +62,32 @@ void Primary::submit_purge_request(PurgeRequest request, Promise<PurgeReply> rep
 }
 
 bool Primary::is_log_tail_full() const {
-  return writer_.get_committed_sequence() >= replica_.roots.get_newest_root()->get_log_floor() + kMaxTailSegmentCount;
+  return replica_.engine.get_snapshot()->point.next_slot.sequence >=
+         replica_.roots.get_newest_root()->get_log_floor() + kMaxTailSegmentCount;
 }
 
 Task<> Primary::decide_writes_in_flight() {
   if (!sequencer_.has_unanswered_writes()) co_return;
   const TimePoint deadline = get_current_time() + options_.write_timeout;
   TaskGroup tasks;
-  Future<uint64_t> seal = tasks.spawn(find_seal(replica_, {term_, writer_.get_committed_sequence()}));
-  co_await seal.wait_until_ready(deadline);
-  if (!seal.is_ready()) co_return;
+  Future<uint64_t> batch_count = tasks.spawn(appender_->find_final_batch_count(writer_.get_committed_batch_count()));
+  co_await batch_count.wait_until_ready(deadline);
+  if (!batch_count.is_ready()) co_return;
   record_rare_branch("writes in flight decided by the seal");
-  seal_sequence_ = seal.take_value();
-  seal_found_.notify_all();
-  while (writer_.get_committed_sequence() < seal_sequence_ && get_current_time() < deadline) {
+  final_batch_count_ = batch_count.take_value();
+  while (writer_.get_committed_batch_count() < final_batch_count_ && get_current_time() < deadline) {
     co_await sleep_for(kCutPollInterval);
   }
 }
 
 void Primary::step_down() {
-  sequencer_.abort_writes(seal_sequence_);
+  sequencer_.abort_writes(final_batch_count_);
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
-}
-
-Task<bool> Primary::confirm_term(uint64_t sequence) {
-  for (Backoff backoff;; co_await backoff.sleep()) {
-    // It fails for the root of another database.
-    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
-    if (stored && stored->root.term == term_) co_return true;
-    if (stored) break;
-    replica_.errors.report_error("confirming the term", stored.error());
-  }
-  co_await seal_found_.wait_for_change(0);
-  co_return sequence < seal_sequence_;
 }
 
 Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {
   publisher_.publish_segment(*segment);
-  co_await stage_segment(replica_, segment, sequencer_.find_segment_names(segment->header.slot.sequence));
+  co_await stage_segment(replica_, segment, sequencer_.find_batch_names());
 }
 
 void Primary::commit_segment(const Segment& segment) {
@@ -149,7 +117,7 @@ Task<> Primary::schedule_cuts() {
     const bool has_new_lease =
         snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
     if (now >= due_time || has_new_lease ||
-        writer_.get_committed_sequence() >= last_cut.next_slot.sequence + kMaxTailSegmentCount / kEarlyCutDivisor ||
+        snapshot->point.next_slot.sequence >= last_cut.next_slot.sequence + kMaxTailSegmentCount / kEarlyCutDivisor ||
         sequencer_.get_sequenced_bytes() - cut_bytes >= options_.overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();

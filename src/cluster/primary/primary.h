@@ -21,8 +21,9 @@ struct PrimaryOptions {
 class Primary {
  public:
   // Starts at once. `publisher` outlives it.
-  Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
-          TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor, uint64_t random_seed);
+  Primary(const Replica& replica, Log& log, const PrimaryOptions& options, const Leadership& leadership,
+          LogPublisher& publisher, TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor,
+          uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
   // If true, only writes that release space should reach the sequencer.
@@ -31,7 +32,7 @@ class Primary {
   // If true, the log after the checkpoint has as many segments as a starting node can read in time.
   [[nodiscard]] bool is_log_tail_full() const;
   // Commits a segment, even an empty one.
-  void advance_log() { writer_.request_segment(); }
+  void advance_log() { writer_.request_batch(); }
   // Resumes when another node has taken over.
   Task<> wait_until_deposed() { co_await deposed_.wait_for_change(0); }
   // May follow that. It tries for up to the write timeout to learn which writes precede the successor's seal.
@@ -40,7 +41,6 @@ class Primary {
   void step_down();
 
  private:
-  Task<bool> confirm_term(uint64_t sequence);
   Task<> prepare_commit(std::shared_ptr<const Segment> segment);
   void commit_segment(const Segment& segment);
   Task<> schedule_cuts();
@@ -53,8 +53,8 @@ class Primary {
   Executor& checkpoint_executor_;
   TimePoint last_commit_time_ = get_current_time();
   Signal deposed_;
-  uint64_t seal_sequence_ = UINT64_MAX;
-  Signal seal_found_;
+  uint64_t final_batch_count_ = UINT64_MAX;  // Until it is known.
+  std::unique_ptr<LogAppender> appender_;
   LogWriter writer_;
   TermVerifier verifier_;
   std::shared_ptr<CheckpointFeedback> feedback_;

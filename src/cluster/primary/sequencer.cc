@@ -132,7 +132,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     Result<Turn> turn = co_await validation;
     FSTORE_CO_RETURN_IF_ERROR(turn);
     // Only a successor's checkpoint can move the engine past this writer.
-    if (replica_.engine.get_snapshot()->point.next_slot.sequence != writer_.get_committed_sequence()) {
+    if (replica_.engine.get_snapshot()->point.position != writer_.get_committed_position()) {
       co_return make_refusal("another node took over");
     }
     if (std::holds_alternative<MissingPages>(turn->validation)) {
@@ -250,7 +250,7 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
     sequenced.result = std::get<WriteResult>(std::move(turn.validation));
   }
   sequenced.result.position = writer_.get_appended_position();
-  sequenced.sequence = writer_.request_segment();
+  sequenced.batch_index = writer_.request_batch();
 }
 
 bool Sequencer::is_large(const Write& write) const {
@@ -272,7 +272,7 @@ Task<> Sequencer::prefetch_conditions(const Write& write) {
 }
 
 void Sequencer::reply_to_committed_writes() {
-  for (; !sequenced_.empty() && sequenced_.front().sequence < writer_.get_committed_sequence();
+  for (; !sequenced_.empty() && sequenced_.front().batch_index < writer_.get_committed_batch_count();
        sequenced_.pop_front()) {
     SequencedWrite& sequenced = sequenced_.front();
     uncommitted_rows_.remove_record(sequenced.record);
@@ -284,10 +284,10 @@ void Sequencer::reply_to_committed_writes() {
   }
 }
 
-const TableNames* Sequencer::find_segment_names(uint64_t sequence) const {
+const TableNames* Sequencer::find_batch_names() const {
   const TableNames* names = nullptr;
   for (const SequencedWrite& sequenced : sequenced_) {
-    if (sequenced.sequence > sequence) break;
+    if (sequenced.batch_index > writer_.get_committed_batch_count()) break;
     if (sequenced.names) names = &*sequenced.names;
   }
   return names;
@@ -351,10 +351,10 @@ void Sequencer::refuse_unsequenced_writes() {
   }
 }
 
-void Sequencer::abort_writes(uint64_t seal_sequence) {
+void Sequencer::abort_writes(uint64_t final_batch_count) {
   tasks_.cancel_all();
   for (SequencedWrite& sequenced : sequenced_) {
-    if (sequenced.sequence >= seal_sequence) send_reply(sequenced.write.reply, {Outcome::kReadOnly});
+    if (sequenced.batch_index >= final_batch_count) send_reply(sequenced.write.reply, {Outcome::kReadOnly});
     abandon_sequenced_write(sequenced, "another node took over");
   }
   refuse_unsequenced_writes();

@@ -24,7 +24,7 @@ struct SequencerOptions {
 };
 
 // Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
-// that is committed. A failed validation also waits for the next segment, empty if need be: it may reveal the effect
+// that is committed. A failed validation also waits for the next batch, empty if need be: it may reveal the effect
 // of uncommitted records, and only that commit proves that no successor had changed the data.
 //
 // Each client's writes are sequenced in order by a task of its own, so whatever one waits for delays no other client:
@@ -38,9 +38,9 @@ class Sequencer {
   // The write timeout counts from `start_time`.
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
                     TimePoint start_time = get_current_time());
-  // The names after the segment `sequence`, which is the next to commit, or null if it changes no schema.
-  [[nodiscard]] const TableNames* find_segment_names(uint64_t sequence) const;
-  // Called after the engine has applied a committed segment.
+  // The names after the next batch to commit, or null if it changes no schema.
+  [[nodiscard]] const TableNames* find_batch_names() const;
+  // Called after the engine has applied a committed batch.
   void reply_to_committed_writes();
   [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
   // The sum of TransactionSize::overlay_bytes over all records of the term.
@@ -48,8 +48,8 @@ class Sequencer {
   [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
   // Replies kReadOnly to the writes that are not in the log yet.
   void refuse_unsequenced_writes();
-  // Replies to every write. The sequencer is not used afterwards. No segment from `seal_sequence` on can commit.
-  void abort_writes(uint64_t seal_sequence);
+  // Replies to every write. The sequencer is not used afterwards. At most `final_batch_count` batches can commit.
+  void abort_writes(uint64_t final_batch_count);
 
  private:
   using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.
@@ -70,7 +70,7 @@ class Sequencer {
     Write write;
     FairSemaphore::Permit log_permit;
     WriteResult result;
-    uint64_t sequence = 0;  // Of the segment whose commit releases the reply.
+    uint64_t batch_index = 0;  // Of the batch whose commit releases the reply.
     LogRecord record;
     std::forward_list<std::string> buffers;
     std::optional<TableNames> names;  // After the record, if it changes the schema.

@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "cluster/store_log/tail_recovery.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
@@ -28,33 +27,43 @@ Status separate_from_original(Root& root, std::string_view location, Position po
   return {};
 }
 
-// Begins the term with an empty segment that advances the log to the duplicate's first position, unless it is there.
-Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& tailer, Leadership leadership) {
-  const Root& root = leadership.root.root;
-  LogEnd& end = leadership.log_end;
-  const SegmentHeader header{root.database_id, end.free_slot, root.skip_position_gap(end.position),
-                             /*ends_with_cut=*/false, get_wall_time_ms()};
-  for (Backoff backoff; end.position < header.previous_position;) {
-    const Result<std::string> etag = co_await replica.store.put_object({.key = get_log_key(header.slot),
-                                                                        .body = SegmentBuilder().finish_segment(header),
-                                                                        .if_absent = true,
-                                                                        .priority = Priority::kControl});
-    if (!etag) {
-      replica.errors.report_error("writing the log", etag.error());
-      co_await backoff.sleep();
-    }
-    end = co_await tailer.catch_up();
-    if (end.root_term != root.term) {
-      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
-    }
+// Returns the root by which this node claims the term after that of `root`.
+Task<Result<Root>> make_claim(Log& log, Root root, std::string location, std::string address, uint64_t nonce) {
+  Root claim = migrate_root(root, location);
+  ++claim.term;
+  claim.primary_address = std::move(address);
+  claim.primary_nonce = nonce;
+  if (claim.is_duplicate_at(location)) {
+    const LogEnd end = co_await log.catch_up();
+    FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
   }
-  co_return leadership;
+  if (!claim.location.empty()) claim.location = std::move(location);
+  co_return claim;
+}
+
+// Repeats a claim that has lost to an update within the same term, such as a checkpoint.
+Task<Result<StoredRoot>> store_claim(const Replica& replica, Log& log, StoredRoot current, std::string address,
+                                     uint64_t nonce, std::function<bool()> should_abandon_claim) {
+  const Term previous_term = current.root.term;
+  while (true) {
+    Result<Root> claim = co_await make_claim(log, current.root, replica.store.get_location(), address, nonce);
+    FSTORE_CO_RETURN_IF_ERROR(claim);
+    Result<StoredRoot> claimed = co_await replica.roots.replace_root(current, std::move(*claim), should_abandon_claim);
+    if (claimed) co_return claimed;
+    record_rare_branch("candidate lost the root update");
+    if (replica.roots.get_newest_root()->term != previous_term) co_return claimed;
+    Result<StoredRoot> stored = co_await replica.roots.read_root();
+    FSTORE_CO_RETURN_IF_ERROR(stored);
+    if (stored->root.term != previous_term || should_abandon_claim()) co_return claimed;
+    record_rare_branch("claim repeated after an update in the same term");
+    current = std::move(*stored);
+  }
 }
 
 // The store may have rolled the root back before `claim`, or have applied `claim` over a later root. Returns once that
 // is ruled out, or the root has another term. A missing object may be a false 404, so no failure ends the node.
 // The result is that of check_root().
-Task<uint64_t> verify_claim(const Replica& replica, Root claim, std::function<void()> on_failure) {
+Task<uint64_t> verify_claim(const Replica& replica, Root claim) {
   for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
     uint64_t applied_end_sequence = 0;
     if (const auto snapshot = replica.engine.get_snapshot()) applied_end_sequence = snapshot->point.next_slot.sequence;
@@ -62,7 +71,6 @@ Task<uint64_t> verify_claim(const Replica& replica, Root claim, std::function<vo
         co_await check_root(replica.store, claim, {&replica.roots, applied_end_sequence});
     if (last_used_id) co_return *last_used_id;
     replica.errors.report_error("checking that the root is current", last_used_id.error());
-    on_failure();
     co_await backoff.sleep();
     if (const Result<StoredRoot> stored = co_await replica.roots.read_root();
         stored && stored->root.term == claim.term) {
@@ -72,114 +80,36 @@ Task<uint64_t> verify_claim(const Replica& replica, Root claim, std::function<vo
   co_return claim.checkpoint.id;
 }
 
-// Calls `on_stall` unless it is cancelled first. The timeout doubles with each earlier term that has no checkpoint, so
-// that candidates do not depose each other without end on a store that is slow for all of them.
-Task<> detect_stalled_step(Root claim, std::function<void()> on_stall) {
-  constexpr Duration kStepTimeout = 10s;
-  constexpr Term kMaxDoublingCount = 10;
-  const Term checkpoint_term = claim.checkpoint_terms.empty() ? 1 : claim.checkpoint_terms.back();
-  const Term failed_term_count = claim.term - std::min(claim.term, checkpoint_term + 1);
-  co_await sleep_for(kStepTimeout * (1 << std::min(failed_term_count, kMaxDoublingCount)));
-  on_stall();
-}
+Task<> wait_until_ready(Future<uint64_t> future) { co_await future.wait_until_ready(kNoDeadline); }
 
 }  // namespace
 
-Task<Result<Leadership>> take_over(const Replica& replica, Transport& transport, LogTailer& tailer, StoredRoot current,
-                                   std::string address, uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
-                                   std::optional<ReportedLogEnd> reported_end,
+Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot current, std::string address,
+                                   uint64_t nonce, std::optional<ReportedLogEnd> reported_end,
                                    std::function<bool()> should_abandon_claim) {
-  const std::string location = replica.store.get_location();
-  Root claim = migrate_root(current.root, location);
-  const Term term = ++claim.term;
-  const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
-  claim.primary_nonce = nonce;
-  const bool is_duplicate = claim.is_duplicate_at(location);
-  if (is_duplicate) {
-    const LogEnd end = co_await tailer.catch_up();
-    FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
-  }
-  if (!claim.location.empty()) claim.location = location;
-  TailRecovery recovery(replica, transport, claim);
-  Result<StoredRoot> claimed =
-      co_await replica.roots.replace_root(std::move(current), std::move(claim), std::move(should_abandon_claim));
-  if (!claimed) record_rare_branch("candidate lost the root update");
+  const std::string predecessor_address = current.root.primary_address;
+  const bool is_duplicate = current.root.is_duplicate_at(replica.store.get_location());
+  Result<StoredRoot> claimed = co_await store_claim(replica, log, std::move(current), std::move(address), nonce,
+                                                    std::move(should_abandon_claim));
   FSTORE_CO_RETURN_IF_ERROR(claimed);
-  // After the claim, the old primary acknowledges only segments that precede the seal.
-  if (reported_end && (reported_end->term + 1 != term || get_current_time() >= reported_end->expiry_time)) {
+  // After the claim, the old primary acknowledges only batches that precede the seal.
+  if (reported_end &&
+      (reported_end->term + 1 != claimed->root.term || get_current_time() >= reported_end->expiry_time)) {
     reported_end.reset();
   }
-  // The nodes that a duplicate lists are those of its original.
-  if (!is_duplicate) recovery.query_nodes(predecessor_address);
 
-  const SharedBytes seal = share_bytes(encode_object(Seal()));
-  Backoff backoff;
-  std::optional<LogSlot> filled_slot;
-  const auto mark_seal_pending = [&] {
-    if (!pending_seal) pending_seal = {get_current_time(), seal->size()};
-  };
   TaskGroup tasks;
   // A duplicate may have received a later manifest of its original without the log.
-  std::optional<Future<uint64_t>> verification;
-  if (!is_duplicate) verification = tasks.spawn(verify_claim(replica, claimed->root, mark_seal_pending));
-  uint64_t last_used_id = 0;
-  while (true) {
-    TaskGroup stall_detection;
-    stall_detection.spawn(detect_stalled_step(claimed->root, mark_seal_pending));
-    // It passes the seals written so far and then reads the root.
-    const LogEnd end = co_await tailer.catch_up(mark_seal_pending, reported_end);
-    if (end.root_term != term) {
-      record_rare_branch("candidate superseded while sealing");
-      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
-    }
-    const LogSlot applied_slot = replica.engine.get_snapshot()->point.next_slot;
-    if (end.free_slot.term > term ||
-        (applied_slot.term >= term && applied_slot.sequence > claimed->root.get_log_floor())) {
-      co_return make_error(ErrorCode::kPreconditionFailed, "another node has written log objects of term {} or later",
-                           term);
-    }
-    if (applied_slot.sequence > end.free_slot.sequence) continue;
-    // The free slot of an outdated root may have been collected.
-    if (verification) {
-      last_used_id = co_await *verification;
-      verification.reset();
-    }
-    if (const Term root_term = replica.roots.get_newest_root()->term; root_term > term) {
-      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
-    }
-    if (end.free_slot.term == term) {
-      claimed = co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed, last_used_id);
-      FSTORE_CO_RETURN_IF_ERROR(claimed);
-      replica.roots.begin_own_term(end.free_slot);
-      co_return co_await write_position_gap(replica, tailer, {std::move(*claimed), end, predecessor_address});
-    }
-    if (std::exchange(filled_slot, std::nullopt) == end.free_slot) {
-      replica.errors.report_error(
-          "sealing the log", {ErrorCode::kUnavailable, fmt::format("a PUT found '{}' filled, and a GET found it free",
-                                                                   get_log_key(end.free_slot))});
-      co_await backoff.sleep();
-    }
-    const Result<bool> may_seal = co_await recovery.restore_segments(end.free_slot);
-    if (may_seal != true) {
-      if (!may_seal) replica.errors.report_error("sealing the log", may_seal.error());
-      mark_seal_pending();
-      co_await backoff.sleep();
-      continue;
-    }
-
-    mark_seal_pending();
-    const Result<std::string> etag = co_await replica.store.put_object(
-        {.key = get_log_key(end.free_slot), .body = seal, .if_absent = true, .priority = Priority::kControl});
-    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {
-      record_rare_branch("slot filled before it was sealed");
-    } else if (!etag) {
-      replica.errors.report_error("sealing the log", etag.error());
-      co_await backoff.sleep();
-      continue;
-    }
-    filled_slot = end.free_slot;
-    pending_seal.reset();
-  }
+  Future<uint64_t> last_used_id =
+      is_duplicate ? make_ready_future(claimed->root.checkpoint.id) : tasks.spawn(verify_claim(replica, claimed->root));
+  SealRequest request{claimed->root, predecessor_address, is_duplicate, reported_end,
+                      [&] { return wait_until_ready(last_used_id); }};
+  const Result<LogEnd> end = co_await log.seal_earlier_terms(std::move(request));
+  FSTORE_CO_RETURN_IF_ERROR(end);
+  claimed = co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed,
+                                              last_used_id.take_value());
+  FSTORE_CO_RETURN_IF_ERROR(claimed);
+  co_return Leadership{std::move(*claimed), *end, predecessor_address};
 }
 
 }  // namespace fstore

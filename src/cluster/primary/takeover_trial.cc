@@ -53,7 +53,7 @@ std::optional<StalledWork> find_stalled_work(const Heartbeat& heartbeat, Duratio
                      std::move(read)};
 }
 
-Task<Status> run_trial(const Replica& replica, LogTailer& tailer, StalledWork work, uint32_t serial) {
+Task<Status> run_trial(const Replica& replica, Log& log, StalledWork work, uint32_t serial) {
   if (work.kind == StalledWork::Kind::kCommit) {
     FSTORE_CO_RETURN_IF_ERROR(co_await write_trial_object(replica, get_log_key({0, serial}), work.byte_count));
   } else if (work.kind == StalledWork::Kind::kCheckpoint) {
@@ -66,7 +66,7 @@ Task<Status> run_trial(const Replica& replica, LogTailer& tailer, StalledWork wo
   }
   // catch_up() retries without end, and a trial that spans an outage would count as a slow one.
   bool has_failed = false;
-  co_await tailer.catch_up([&] { has_failed = true; });
+  co_await log.catch_up([&] { has_failed = true; });
   if (has_failed) co_return make_error(ErrorCode::kUnavailable, "a read of the log failed");
   co_return Status();
 }

@@ -1,7 +1,8 @@
 // What a candidate finds out through the store before it claims a term. Nothing here disturbs a healthy primary.
 #pragma once
 
-#include "cluster/replication/log_tailer.h"
+#include "cluster/replication/log.h"
+#include "cluster/replication/replica.h"
 
 namespace fstore {
 
@@ -21,7 +22,7 @@ struct StalledWork {
 std::optional<StalledWork> find_stalled_work(const Heartbeat& heartbeat, Duration min_commit_age);
 
 // Does `work` without any effect, and then finds the end of the log, as a takeover and each commit do.
-Task<Status> run_trial(const Replica& replica, LogTailer& tailer, StalledWork work, uint32_t serial);
+Task<Status> run_trial(const Replica& replica, Log& log, StalledWork work, uint32_t serial);
 
 // Who is known to reach a node. Each value includes the previous one.
 enum class Reachability : uint8_t { kStore, kClients, kFollowers };

@@ -7,17 +7,17 @@
 namespace fstore {
 namespace {
 
-// These bound the GET rate. An urgent probe starts a read at once if none is in flight.
-constexpr Duration kPeriodicReadSpacing = 50ms;
-constexpr Duration kUrgentReadSpacing = 5ms;
-constexpr size_t kMaxConcurrentReadCount = 32;
+// These bound the rate of confirmations. An urgent probe starts one at once if none is in flight.
+constexpr Duration kPeriodicSpacing = 50ms;
+constexpr Duration kUrgentSpacing = 5ms;
+constexpr size_t kMaxConcurrentConfirmationCount = 32;
 constexpr size_t kMaxWaitingProbeCount = 4096;
 
 }  // namespace
 
-TermVerifier::TermVerifier(const Replica& replica, Term term, const LogWriter& writer)
-    : replica_(replica), term_(term), writer_(writer) {
-  tasks_.spawn(start_reads());
+TermVerifier::TermVerifier(ErrorReporter& errors, LogAppender& appender, const LogWriter& writer)
+    : errors_(errors), appender_(appender), writer_(writer) {
+  tasks_.spawn(start_confirmations());
 }
 
 void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
@@ -28,25 +28,25 @@ void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
   probe_arrived_.notify_all();
 }
 
-Task<> TermVerifier::start_reads() {
-  for (TimePoint last_read_time = kDistantPast;;) {
-    co_await reads_.wait_for_task_count(kMaxConcurrentReadCount - 1);
-    const Duration urgent_spacing = reads_.get_task_count() == 0 ? 0ms : kUrgentReadSpacing;
-    const TimePoint due_time = last_read_time + (has_urgent_probe_ ? urgent_spacing : kPeriodicReadSpacing);
+Task<> TermVerifier::start_confirmations() {
+  for (TimePoint last_start_time = kDistantPast;;) {
+    co_await confirmations_.wait_for_task_count(kMaxConcurrentConfirmationCount - 1);
+    const Duration urgent_spacing = confirmations_.get_task_count() == 0 ? 0ms : kUrgentSpacing;
+    const TimePoint due_time = last_start_time + (has_urgent_probe_ ? urgent_spacing : kPeriodicSpacing);
     if (waiting_.empty() || get_current_time() < due_time) {
       co_await probe_arrived_.wait(waiting_.empty() ? kNoDeadline : due_time);
       continue;
     }
-    last_read_time = get_current_time();
+    last_start_time = get_current_time();
     has_urgent_probe_ = false;
-    reads_.spawn(verify_term(std::exchange(waiting_, {})));
+    confirmations_.spawn(verify_term(std::exchange(waiting_, {})));
   }
 }
 
 Task<> TermVerifier::verify_term(std::vector<WaitingProbe> probes) {
-  const Result<StoredRoot> stored = co_await replica_.roots.read_root();
-  if (!stored) co_return replica_.errors.report_error("verifying the term", stored.error());
-  if (stored->root.term != term_) co_return record_rare_branch("deposed primary refused to certify freshness");
+  const Result<bool> is_current = co_await appender_.confirm_term();
+  if (!is_current) co_return errors_.report_error("verifying the term", is_current.error());
+  if (!*is_current) co_return record_rare_branch("deposed primary refused to certify freshness");
   for (WaitingProbe& probe : probes) probe.send_reply(probe.reply);
 }
 

@@ -8,13 +8,13 @@
 
 namespace fstore {
 
-// Answers freshness probes. A reply carries the log positions at the probe's arrival, and is sent only after a read of
-// the root, begun later, shows that no other node had taken over. One read serves all probes waiting for it.
+// Answers freshness probes. A reply carries the log positions at the probe's arrival, and is sent only after the log
+// has confirmed the term since. One confirmation serves all probes waiting for it.
 class TermVerifier {
  public:
   using ReplyCallback = absl::AnyInvocable<void(const ProbeReply&)>;
 
-  TermVerifier(const Replica& replica, Term term, const LogWriter& writer);
+  TermVerifier(ErrorReporter& errors, LogAppender& appender, const LogWriter& writer);
 
   // `send_reply` is dropped if the term cannot be verified.
   void answer_probe(const Probe& probe, ReplyCallback send_reply);
@@ -25,16 +25,16 @@ class TermVerifier {
     ReplyCallback send_reply;
   };
 
-  Task<> start_reads();
+  Task<> start_confirmations();
   Task<> verify_term(std::vector<WaitingProbe> probes);
 
-  Replica replica_;
-  Term term_;
+  ErrorReporter& errors_;
+  LogAppender& appender_;
   const LogWriter& writer_;
   std::vector<WaitingProbe> waiting_;
   bool has_urgent_probe_ = false;
   Signal probe_arrived_;
-  TaskGroup reads_;
+  TaskGroup confirmations_;
   TaskGroup tasks_;
 };
 

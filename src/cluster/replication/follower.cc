@@ -19,12 +19,12 @@ constexpr Duration kIdleDelay = 5s;
 constexpr Duration kIdleProofInterval = 600ms;
 }  // namespace
 
-Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
+Follower::Follower(const Replica& replica, Transport& transport, Log& log, PrimaryVerifier& verifier,
                    SubscriberInfo self)
     : replica_(replica),
-      tailer_(tailer),
+      log_(log),
       verifier_(verifier),
-      subscriber_(replica, transport, tailer, verifier, std::move(self)) {
+      subscriber_(replica, transport, log, verifier, std::move(self)) {
   tasks_.spawn(replica.is_cache_only ? poll_root() : fall_back_to_store());
   tasks_.spawn(subscriber_.run());
 }
@@ -46,7 +46,7 @@ Task<> Follower::fall_back_to_store() {
     // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
     const bool is_usable =
         snapshot && get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified &&
-        tailer_.has_reached_term(root->term) && snapshot->point.next_slot.sequence >= root->get_log_floor();
+        log_.has_reached_term(root->term) && snapshot->point.next_slot.sequence >= root->get_log_floor();
     return is_usable ? std::min(snapshot->freshness.acknowledged.time, snapshot->freshness.servable.time)
                      : kDistantPast;
   };
@@ -60,7 +60,7 @@ Task<> Follower::fall_back_to_store() {
   while (true) {
     TimePoint proof_time = get_current_time();
     TaskGroup tasks;
-    Future<LogEnd> end = tasks.spawn(tailer_.catch_up());
+    Future<LogEnd> end = tasks.spawn(log_.catch_up());
     co_await end.wait_until_ready(proof_time + kMaxStreamProofAge);
     // A slow read of the log is abandoned once the stream has overtaken it.
     while (!end.is_ready() && get_stream_proof_time() < proof_time) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/replication/log.h"
 #include "cluster/replication/log_subscriber.h"
-#include "cluster/replication/log_tailer.h"
 #include "runtime/base/task_group.h"
 
 namespace fstore {
@@ -11,8 +11,7 @@ namespace fstore {
 class Follower {
  public:
   // Starts at once. Requires that a root has been seen.
-  Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
-           SubscriberInfo self);
+  Follower(const Replica& replica, Transport& transport, Log& log, PrimaryVerifier& verifier, SubscriberInfo self);
 
   [[nodiscard]] const PrimaryContact& get_primary_contact() const { return subscriber_.get_contact(); }
   LogSubscriber& get_subscriber() { return subscriber_; }
@@ -22,7 +21,7 @@ class Follower {
   Task<> poll_root();
 
   Replica replica_;
-  LogTailer& tailer_;
+  Log& log_;
   PrimaryVerifier& verifier_;
   LogSubscriber subscriber_;
   TaskGroup tasks_;

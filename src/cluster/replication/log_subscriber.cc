@@ -155,7 +155,7 @@ Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
 
 // A starting node receives the log while it loads the catalog.
 Task<Status> LogSubscriber::apply_pending_segments(Stream& stream) {
-  if (replica_.engine.get_snapshot() == nullptr || !tailer_.has_reached_term(stream.term)) {
+  if (replica_.engine.get_snapshot() == nullptr || !log_.has_reached_term(stream.term)) {
     if (stream.pending_bytes <= kMaxPendingBytes) co_return Status();
     co_return make_error(ErrorCode::kPreconditionFailed, "the log before that of the stream is not applied");
   }
@@ -195,8 +195,8 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   contact_.answered_probe_time = get_freshness(reply).servable.time;
   replica_.freshness.record_confirmation(contact_.answered_probe_time);
   contact_.sent_position = reply.sent_position;
-  tailer_.note_started_term(stream.term);
-  if (tailer_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
+  log_.note_started_term(stream.term);
+  if (log_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {

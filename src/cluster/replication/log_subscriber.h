@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cluster/replication/log_tailer.h"
+#include "cluster/replication/log.h"
 #include "cluster/replication/primary_verifier.h"
 #include "cluster/replication/subscriber_info.h"
 #include "runtime/net/transport.h"
@@ -30,9 +30,8 @@ struct PrimaryContact {
 // of a new term until the store has shown that this term continues the applied log.
 class LogSubscriber {
  public:
-  LogSubscriber(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
-                SubscriberInfo self)
-      : replica_(replica), transport_(transport), tailer_(tailer), verifier_(verifier), self_(std::move(self)) {}
+  LogSubscriber(const Replica& replica, Transport& transport, Log& log, PrimaryVerifier& verifier, SubscriberInfo self)
+      : replica_(replica), transport_(transport), log_(log), verifier_(verifier), self_(std::move(self)) {}
 
   // Requires that a root has been seen.
   Task<> run();
@@ -75,7 +74,7 @@ class LogSubscriber {
 
   Replica replica_;
   Transport& transport_;
-  LogTailer& tailer_;
+  Log& log_;
   PrimaryVerifier& verifier_;
   SubscriberInfo self_;
   PrimaryContact contact_;

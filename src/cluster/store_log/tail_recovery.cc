@@ -7,6 +7,7 @@
 
 #include "cluster/store_log/tail_messages.h"
 #include "runtime/base/coverage.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -130,8 +131,7 @@ Task<Result<bool>> TailRecovery::restore_from_node(std::string address, LogSlot 
   for (const Segment& segment : segments) {
     if (segment.header.slot.term != free_slot.term) break;
     const std::string key = get_log_key(segment.header.slot);
-    const Result<std::string> etag = co_await replica_.store.put_object(
-        {.key = key, .body = segment.bytes, .if_absent = true, .priority = Priority::kControl});
+    const Result<std::string> etag = co_await create_log_object(replica_.store, segment.header.slot, segment.bytes);
     if (has_error_code(etag, ErrorCode::kPreconditionFailed)) break;
     FSTORE_CO_RETURN_IF_ERROR(etag);
     record_rare_branch("lost segment restored from a node");

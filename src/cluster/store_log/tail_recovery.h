@@ -13,7 +13,7 @@ namespace fstore {
 // The candidate's part, for one takeover. No slot is sealed while a node that answers has applied a segment in it.
 class TailRecovery {
  public:
-  // Starts to read the addresses of the nodes. `claim` is the root that the candidate is about to store.
+  // Starts to read the addresses of the nodes. `claim` is the candidate's root.
   TailRecovery(const Replica& replica, Transport& transport, const Root& claim);
 
   // Starts to ask the nodes where their logs end. Called after the claim, when no further write can be acknowledged.

@@ -1,1 +1,1 @@
-fstore_add_library(metadata fstore_format fstore_object_store absl::time)
+fstore_add_library(metadata fstore_format fstore_log_objects fstore_object_store absl::time)

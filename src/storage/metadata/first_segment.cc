@@ -2,8 +2,8 @@
 
 #include "storage/format/log_segment.h"
 #include "storage/format/object_keys.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/history_policy.h"
-#include "storage/metadata/log_slots.h"
 
 namespace fstore {
 

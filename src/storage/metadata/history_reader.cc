@@ -8,8 +8,8 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/history_policy.h"
-#include "storage/metadata/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {

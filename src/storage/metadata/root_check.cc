@@ -1,4 +1,5 @@
 #include "storage/metadata/root_check.h"
+#include "storage/log/log_objects.h"
 
 #include <spdlog/spdlog.h>
 
@@ -56,15 +57,14 @@ Task<Result<LastManifest>> find_last_manifest(ObjectStore& store, Root root) {
 
 // Returns the first slot from `slot` on, and before `end`, that no listed segment fills.
 Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
-  ListRequest request{.prefix = "log/", .priority = Priority::kControl};
-  if (slot.sequence > 0) request.start_after = get_log_key({slot.term, slot.sequence - 1});
+  ListRequest request = make_log_list_request(slot);
   const auto advance_slot = [&](const ObjectSummary& object) {
     const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
     // A running primary's log can grow faster than it is listed.
     if (listed_slot >= end) return false;
     if (listed_slot >= slot && listed_slot->sequence == slot.sequence) {
-      slot = object.size == kEnvelopeBytes ? LogSlot{listed_slot->term + 1, slot.sequence}
-                                           : LogSlot{listed_slot->term, slot.sequence + 1};
+      slot = is_seal_size(object.size) ? LogSlot{listed_slot->term + 1, slot.sequence}
+                                       : LogSlot{listed_slot->term, slot.sequence + 1};
     }
     return slot.sequence < end.sequence;
   };
@@ -147,8 +147,7 @@ Task<Status> check_backup_complete(ObjectStore& store, const Root& root, const R
 // Returns the first term after `term` without a log object. No later one has had a primary, which would have sealed it.
 Task<Result<Term>> find_empty_term(ObjectStore& store, Term term) {
   while (true) {
-    const std::string key = get_log_key({++term, 0});
-    const auto first_key = co_await find_first_key(store, {key.substr(0, key.rfind('/') + 1)});
+    const auto first_key = co_await find_first_key(store, {get_log_key_prefix(++term)});
     FSTORE_CO_RETURN_IF_ERROR(first_key);
     if (!*first_key) co_return term;
   }

@@ -1,25 +1,18 @@
 #pragma once
 
+#include "cluster/replication/log.h"
 #include "cluster/replication/replica.h"
-#include "storage/metadata/log_slots.h"
+#include "storage/log/log_slots.h"
 
 namespace fstore {
 
-// The proof that the log was applied to its end as of `time`.
-struct LogEnd {
-  TimePoint time;
-  Position position = 0;
-  LogSlot free_slot;
-  Term root_term = 0;  // From a read of the root after `free_slot` was found empty.
-
-  [[nodiscard]] Freshness get_freshness() const { return {{time, position}, {time, position}}; }
-};
-
-// A suspended primary's report: it acknowledges no write after `position` before `expiry_time`.
-struct ReportedLogEnd {
-  Term term = 0;
-  Position position = 0;
-  TimePoint expiry_time;
+// What a candidate knows about the end of the log.
+struct LogEndHints {
+  // Replaces the listing of its term once the log has been applied up to it.
+  std::optional<ReportedLogEnd> reported_end;
+  // The caller has claimed the term of this slot, and has stored the seal before it. No other node writes there, so the
+  // root need not be read after the slot, and all requests take one round trip.
+  std::optional<LogSlot> own_first_slot;
 };
 
 // Reads the log from the store, which needs no primary.
@@ -34,14 +27,12 @@ class LogTailer {
  public:
   explicit LogTailer(const Replica& replica) : replica_(replica) {}
 
-  // Retries until it succeeds. Calls may overlap. Requires that a root has been seen. `on_failure` may
-  // be null. `reported_end` replaces the listing of its term once the log has been applied up to it.
-  Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure = nullptr,
-                        std::optional<ReportedLogEnd> reported_end = std::nullopt);
-  // True once the store has shown that the applied log continues in `term`.
+  // These three implement those of Log.
+  Task<LogEnd> catch_up(LogEndHints hints, absl::AnyInvocable<void()> on_failure = nullptr);
   [[nodiscard]] bool has_reached_term(Term term) const;
-  // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
   void note_started_term(Term term) { started_term_ = std::max(started_term_, term); }
+  // Lets the next catch_up() read in one round trip what a busy primary had stored but not yet streamed.
+  void expect_segments_in_flight() { window_ = std::max(window_, kMaxSegmentsInFlight / 2); }
 
  private:
   struct EmptySlot {
@@ -50,8 +41,7 @@ class LogTailer {
   };
 
   // `last_listing` is passed from each attempt to the next.
-  Task<Result<LogEnd>> find_log_end(std::optional<ReportedLogEnd> reported_end,
-                                    std::optional<LogListing>& last_listing);
+  Task<Result<LogEnd>> find_log_end(LogEndHints hints, std::optional<LogListing>& last_listing);
   Task<Result<EmptySlot>> find_empty_slot();
   // Reads the root after `empty` was found, and returns its term. `earlier_root` was known before that.
   Task<Result<Term>> confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root);

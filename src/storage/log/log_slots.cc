@@ -1,8 +1,9 @@
-#include "storage/metadata/log_slots.h"
+#include "storage/log/log_slots.h"
 
 #include <algorithm>
 
 #include "storage/format/object_keys.h"
+#include "storage/log/log_objects.h"
 #include "storage/object_store/listing.h"
 
 namespace fstore {
@@ -32,13 +33,6 @@ tl::unexpected<Error> make_divergence_error(LogSlot slot, LogSlot other) {
                     "object '{}' shows that term {} ended before sequence {}, up to which its segments were read; the "
                     "store has lost or overwritten an object",
                     get_log_key(other), slot.term, slot.sequence);
-}
-
-// Returns a key between that of `slot` and those of all earlier slots.
-std::string get_preceding_key(LogSlot slot) {
-  if (slot.sequence > 0) return get_log_key({slot.term, slot.sequence - 1});
-  const std::string key = get_log_key(slot);
-  return key.substr(0, key.rfind('/') + 1);
 }
 
 }  // namespace
@@ -94,16 +88,14 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
   // Collected slots may hold false seals, and the current term has no seal.
   const uint64_t min_sequence = root.term > slot.term ? std::min(root.get_log_floor(), slot.sequence) : slot.sequence;
   const uint64_t earlier_count = std::min<uint64_t>(kMaxSegmentsInFlight, slot.sequence - min_sequence);
-  ListRequest request{.prefix = "log/",
-                      .start_after = get_preceding_key({slot.term, slot.sequence - earlier_count}),
-                      .priority = Priority::kControl};
+  ListRequest request = make_log_list_request({slot.term, slot.sequence - earlier_count});
   Status status;
   bool has_next_page = false;
   const auto add_page = [&](const ObjectListing& page) {
     for (const ObjectSummary& object : page.objects) {
       const std::optional<LogSlot> other = parse_log_key(object.key);
       if (!other || other->term < slot.term || other->sequence < min_sequence) continue;
-      const bool is_seal = object.size == kEnvelopeBytes;
+      const bool is_seal = is_seal_size(object.size);
       if (other->sequence >= slot.sequence) {
         listing.in_flight_counts_.emplace(*other, is_seal ? 0 : kUnknownInFlightCount);
         if (is_seal) listing.seals_.insert(*other);
@@ -147,8 +139,8 @@ tl::unexpected<Error> LogListing::make_missing_error(LogSlot slot, Position posi
                       get_log_key(proof));
   }
   return make_error(ErrorCode::kCorrupt,
-                    "object '{}' is missing, although '{}' was written after it; put it back, or recover the "
-                    "state before it with fstore copy --position {}",
+                    "object '{}' is missing, although '{}' was written after it; put it back, recover the "
+                    "state before it with fstore copy --position {}, or run fstore repair",
                     get_log_key(slot), get_log_key(proof), position);
 }
 

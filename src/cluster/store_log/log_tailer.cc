@@ -1,4 +1,4 @@
-#include "cluster/replication/log_tailer.h"
+#include "cluster/store_log/log_tailer.h"
 
 #include <absl/functional/function_ref.h>
 
@@ -64,7 +64,7 @@ size_t repeat_oversized_requests(std::deque<SegmentRequest>& requests, size_t ex
 
 }  // namespace
 
-Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure, std::optional<ReportedLogEnd> reported_end) {
+Task<LogEnd> LogTailer::catch_up(LogEndHints hints, absl::AnyInvocable<void()> on_failure) {
   for (Signal& published = replica_.engine.get_publication_signal(); published.get_generation() == 0;) {
     co_await published.wait_for_change(0);
   }
@@ -72,8 +72,9 @@ Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure, std::opt
   std::optional<uint64_t> failed_sequence;
   std::optional<LogListing> last_listing;
   while (true) {
-    const Result<LogEnd> end = co_await find_log_end(reported_end, last_listing);
+    const Result<LogEnd> end = co_await find_log_end(hints, last_listing);
     if (end) co_return *end;
+    hints.own_first_slot.reset();
     if (end.error().code == ErrorCode::kPreconditionFailed) {
       co_await sleep_for(kRestartPollInterval);
       continue;
@@ -115,14 +116,21 @@ Status LogTailer::check_divergence(const Root& root) const {
   return error;
 }
 
-Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> reported_end,
-                                             std::optional<LogListing>& last_listing) {
+Task<Result<LogEnd>> LogTailer::find_log_end(LogEndHints hints, std::optional<LogListing>& last_listing) {
   const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
   const Term started_term = started_term_;
-  const Result<EmptySlot> empty = co_await find_empty_slot();
-  FSTORE_CO_RETURN_IF_ERROR(empty);
-
   TaskGroup tasks;
+  std::optional<Future<Result<EmptySlot>>> concurrent_read;
+  Result<EmptySlot> empty;
+  if (hints.own_first_slot) {
+    empty = EmptySlot{*hints.own_first_slot, get_current_time()};
+    concurrent_read = tasks.spawn(apply_segments(empty->slot));
+  } else {
+    empty = co_await find_empty_slot();
+    FSTORE_CO_RETURN_IF_ERROR(empty);
+  }
+
+  const std::optional<ReportedLogEnd>& reported_end = hints.reported_end;
   // The proof holds as of the "not found" if either that or the listing is right.
   std::optional<Future<Result<LogListing>>> listing;
   if (!reported_end || reported_end->term != empty->slot.term ||
@@ -132,6 +140,9 @@ Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> repor
   }
   const Result<Term> root_term = co_await confirm_empty_slot(*empty, earlier_root);
   FSTORE_CO_RETURN_IF_ERROR(root_term);
+  if (concurrent_read && (co_await *concurrent_read).map([](EmptySlot found) { return found.slot; }) != empty->slot) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "'{}' was not found empty", get_log_key(empty->slot));
+  }
   Status status;
   if (listing) {
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_listing(*listing, empty->slot.term));

@@ -1,0 +1,97 @@
+// The interface between a node and the log. The sequencer, the publisher and the code for roles use nothing else.
+//
+// The log consists of *batches*: records that commit together, encoded as a Segment. Callers count the batches of a
+// term from 0. How batches map to stored objects is up to the implementation, so callers derive nothing from a slot.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "engine/core/snapshot.h"
+#include "runtime/base/task.h"
+#include "storage/format/log_segment.h"
+#include "storage/format/root.h"
+
+namespace fstore {
+
+// The proof that the log was applied to its end as of `time`.
+struct LogEnd {
+  TimePoint time;
+  Position position = 0;
+  LogSlot free_slot;   // Where the stored log continues.
+  Term root_term = 0;  // From a read of the root after `time`.
+
+  [[nodiscard]] Freshness get_freshness() const { return {{time, position}, {time, position}}; }
+};
+
+// A suspended primary's report: it acknowledges no write after `position` before `expiry_time`.
+struct ReportedLogEnd {
+  Term term = 0;
+  Position position = 0;
+  TimePoint expiry_time;
+};
+
+struct SealRequest {
+  Root claim;  // As stored.
+  std::string predecessor_address;
+  bool is_duplicate = false;  // The nodes that the store names are then those of the original database.
+  std::optional<ReportedLogEnd> reported_end;  // Only if it still held when the claim was stored.
+  // Nothing is written before this has resumed. It may be called repeatedly.
+  absl::AnyInvocable<Task<>()> wait_for_verified_claim;
+};
+
+struct BatchLimits {
+  size_t max_in_flight_count = 0;
+  Duration spacing{};  // Between the starts of batches that are not full, while another is in flight.
+};
+
+struct AppendedBatch {
+  SharedBytes bytes;  // What the primary applies and streams once the batch is committed.
+  // The caller starts it at once. It retries until the batch is durable and no successor can omit it, provided that
+  // the same holds for all earlier batches. It returns false, or does not resume, if the term has ended; the batch may
+  // then still be part of the log. The tasks of several batches may finish in any order.
+  Task<bool> commit;
+};
+
+// The primary's access to the log, for one term. It outlives the tasks that it returns.
+class LogAppender {
+ public:
+  virtual ~LogAppender() = default;
+
+  // The result may change whenever a batch commits.
+  [[nodiscard]] virtual BatchLimits get_limits() const = 0;
+  // Sets the `database_id`, `slot` and `in_flight_count` of `header`.
+  virtual AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) = 0;
+  // Returns true if, at some time after the call, no successor could have committed anything.
+  virtual Task<Result<bool>> confirm_term() = 0;
+  // After the term has ended. Returns the number of its batches that are part of the log, and lets their commits
+  // finish. The first `committed_count` are known to be. It does not resume while the number is unknown.
+  virtual Task<uint64_t> find_final_batch_count(uint64_t committed_count) = 0;
+};
+
+// One per node, used on the control executor.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // Applies the log up to its end. Retries until it succeeds, and calls `on_failure`, which may be null, after each
+  // failed attempt. Calls may overlap. Requires that a root has been seen.
+  virtual Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) = 0;
+  Task<LogEnd> catch_up() { return catch_up(nullptr); }
+  // True once the applied log is known to continue in `term`, so that the stream of its primary may be used.
+  [[nodiscard]] virtual bool has_reached_term(Term term) const = 0;
+  // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
+  virtual void note_started_term(Term term) = 0;
+
+  // Stops the primaries of all terms before the claimed one from committing, and applies everything that they have
+  // committed. Retries until it succeeds, or fails with kPreconditionFailed because another node has taken over.
+  virtual Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) = 0;
+  // `end` is the result of seal_earlier_terms(). `on_upload` receives the duration of each write to the store.
+  virtual std::unique_ptr<LogAppender> open_appender(const LogEnd& end,
+                                                     absl::AnyInvocable<void(Duration)> on_upload) = 0;
+};
+
+}  // namespace fstore

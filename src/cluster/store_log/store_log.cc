@@ -1,0 +1,99 @@
+#include "cluster/store_log/store_log.h"
+
+#include "cluster/store_log/store_appender.h"
+#include "cluster/store_log/tail_recovery.h"
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/log/log_objects.h"
+
+namespace fstore {
+
+Status StoreLog::check_claim_is_newest(const Root& claim, const LogEnd& end) const {
+  if (end.root_term != claim.term) {
+    record_rare_branch("candidate superseded while sealing");
+    return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
+  }
+  const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
+  if (end.free_slot.term > claim.term ||
+      (applied_slot.term >= claim.term && applied_slot.sequence > claim.get_log_floor())) {
+    return make_error(ErrorCode::kPreconditionFailed, "another node has written log objects of term {} or later",
+                      claim.term);
+  }
+  return {};
+}
+
+Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
+  const Root& claim = request.claim;
+  TailRecovery recovery(replica_, transport_, claim);
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  const bool has_reported_end =
+      request.reported_end && snapshot && snapshot->point.position >= request.reported_end->position;
+  if (!request.is_duplicate && !has_reported_end) recovery.query_nodes(request.predecessor_address);
+
+  tailer_.expect_segments_in_flight();
+  LogEndHints hints{request.reported_end};
+  std::optional<LogSlot> filled_slot;
+  for (Backoff backoff;;) {
+    const LogEnd end = co_await tailer_.catch_up(std::exchange(hints, {request.reported_end}));
+    FSTORE_CO_RETURN_IF_ERROR(check_claim_is_newest(claim, end));
+    const LogSlot slot = end.free_slot;
+    if (replica_.engine.get_snapshot()->point.next_slot.sequence > slot.sequence) continue;
+    // The free slot of an outdated root may have been collected.
+    co_await request.wait_for_verified_claim();
+    if (const Term root_term = replica_.roots.get_newest_root()->term; root_term > claim.term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
+    }
+    if (slot.term == claim.term) {
+      replica_.roots.begin_own_term(slot);
+      co_return co_await write_position_gap(claim, end);
+    }
+    if (std::exchange(filled_slot, std::nullopt) == slot) {
+      replica_.errors.report_error(
+          "sealing the log", {ErrorCode::kUnavailable,
+                              fmt::format("a PUT found '{}' filled, and a GET found it free", get_log_key(slot))});
+      co_await backoff.sleep();
+    }
+    if (const Result<bool> may_seal = co_await recovery.restore_segments(slot); may_seal != true) {
+      if (!may_seal) replica_.errors.report_error("sealing the log", may_seal.error());
+      co_await backoff.sleep();
+      continue;
+    }
+
+    const Result<std::string> etag =
+        co_await create_log_object(replica_.store, slot, share_bytes(encode_object(Seal())));
+    if (etag && slot.term + 1 == claim.term) hints.own_first_slot = {claim.term, slot.sequence};
+    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {
+      record_rare_branch("slot filled before it was sealed");
+    } else if (!etag) {
+      replica_.errors.report_error("sealing the log", etag.error());
+      co_await backoff.sleep();
+      continue;
+    }
+    filled_slot = slot;
+  }
+}
+
+Task<Result<LogEnd>> StoreLog::write_position_gap(Root claim, LogEnd end) {
+  const SegmentHeader header{claim.database_id, end.free_slot, claim.skip_position_gap(end.position),
+                             /*ends_with_cut=*/false, get_wall_time_ms()};
+  for (Backoff backoff; end.position < header.previous_position;) {
+    const Result<std::string> etag =
+        co_await create_log_object(replica_.store, header.slot, SegmentBuilder().finish_segment(header));
+    if (!etag) {
+      replica_.errors.report_error("writing the log", etag.error());
+      co_await backoff.sleep();
+    }
+    end = co_await catch_up();
+    if (end.root_term > claim.term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
+    }
+  }
+  co_return end;
+}
+
+std::unique_ptr<LogAppender> StoreLog::open_appender(const LogEnd& end, absl::AnyInvocable<void(Duration)> on_upload) {
+  return std::make_unique<StoreAppender>(replica_.store, replica_.roots, replica_.errors, end.free_slot,
+                                         std::move(on_upload));
+}
+
+}  // namespace fstore

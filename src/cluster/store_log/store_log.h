@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cluster/store_log/log_tailer.h"
+#include "runtime/net/transport.h"
+
+namespace fstore {
+
+// The log whose batches commit as segments in the store.
+class StoreLog final : public Log {
+ public:
+  StoreLog(const Replica& replica, Transport& transport) : replica_(replica), transport_(transport), tailer_(replica) {}
+
+  using Log::catch_up;
+  Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) override {
+    return tailer_.catch_up({}, std::move(on_failure));
+  }
+  [[nodiscard]] bool has_reached_term(Term term) const override { return tailer_.has_reached_term(term); }
+  void note_started_term(Term term) override { tailer_.note_started_term(term); }
+  // It stores a seal in the first free slot of each earlier term. A read of the root after the last seal shows that no
+  // newer primary can have collected the sealed slots.
+  Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
+  std::unique_ptr<LogAppender> open_appender(const LogEnd& end, absl::AnyInvocable<void(Duration)> on_upload) override;
+
+ private:
+  [[nodiscard]] Status check_claim_is_newest(const Root& claim, const LogEnd& end) const;
+  // Begins the term with an empty segment that advances the log to a duplicate's first position, unless it is there.
+  Task<Result<LogEnd>> write_position_gap(Root claim, LogEnd end);
+
+  Replica replica_;
+  Transport& transport_;
+  LogTailer tailer_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(log_objects fstore_format fstore_object_store)
