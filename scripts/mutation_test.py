@@ -40,6 +40,12 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (claim.term > 0) co_return LogEnd{end.time, end.position, {claim.term, slot.sequence}};",
         )
     ],
+    "position-gap": [Edit("storage/format/root.cc", "|| term == 1) return 0;", "|| term > 0) return 0;")],
+    "diverged-token": [Edit("engine/reads/read_session.cc", "return Refusal::kDiverged;", "return std::nullopt;")],
+    "stored-position-gaps": [Edit("storage/format/catalog.cc", "position_gaps.add_gap(gap)", "std::ignore = gap")],
+    "deletion-after-fatal-error": [
+        Edit("cluster/checkpoint/garbage_collector.cc", "if (errors_.get_fatal_error().is_ready()) co_return;", "")
+    ],
     "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
     "cached-row-checkpoint": [Edit("cache/memory/page_cache.cc", " && row.get_checkpoint_id() <= checkpoint_id", "")],
     "cached-row-restart": [Edit("cache/memory/page_cache.cc", "if (!is_continuous) min_row", "if (false) min_row")],

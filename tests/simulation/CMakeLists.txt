@@ -6,8 +6,10 @@ target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_rou
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc
             router_fleet.cc slow_member_check.cc transfer_client.cc workload.cc
-            backup_client.cc history_auditor.cc restore_check.cc)
-target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_copy fstore_history fstore_purge)
+            backup_client.cc history_auditor.cc restore_check.cc run_observer.cc
+            damage/checkpoint_faults.cc damage/damage_context.cc damage/damage_simulation.cc damage/log_faults.cc
+            damage/rollback_fault.cc damage/root_faults.cc damage/write_ledger.cc)
+target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_copy fstore_history fstore_purge fstore_repair)
 
 add_executable(fstore_simulator main.cc)
 target_link_libraries(fstore_simulator PRIVATE fstore_simulation CLI11::CLI11)

@@ -1,7 +1,5 @@
 #include "simulation/simulation.h"
 
-#include <spdlog/pattern_formatter.h>
-
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
@@ -10,6 +8,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/restore_check.h"
+#include "simulation/run_observer.h"
 #include "simulation/slow_member_check.h"
 #include "storage/metadata/format_upgrade.h"
 
@@ -77,31 +76,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
-// Prefixes log lines with the virtual time and the node that is running.
-class ContextFormatter final : public spdlog::custom_flag_formatter {
- public:
-  explicit ContextFormatter(Cluster& cluster) : cluster_(cluster) {}
-
-  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
-              spdlog::memory_buf_t& output) override {
-    std::string source = "-";
-    for (const SimulatedNode& node : cluster_.get_nodes()) {
-      for (size_t role = 0; node.is_running() && role < kExecutorRoleCount; ++role) {
-        if (&node.get_executor(static_cast<ExecutorRole>(role)) == &Executor::get_current())
-          source = node.get_address();
-      }
-    }
-    fmt::format_to(std::back_inserter(output), "{} {:<10}", format_time(cluster_.get_scheduler().get_time()), source);
-  }
-  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
-    return std::make_unique<ContextFormatter>(cluster_);
-  }
-
- private:
-  Cluster& cluster_;
-};
-
-class Simulation final : private BranchObserver {
+class Simulation {
  public:
   explicit Simulation(uint64_t seed)
       : has_routers_(seed / kSeedBlockSize % 2 == 1),
@@ -111,15 +86,8 @@ class Simulation final : private BranchObserver {
         scope_(cluster_.get_executor()),
         store_(cluster_.get_bucket(), options_.node.primary.checkpoint.retention, verdict_),
         workload_(cluster_, store_, random_.draw_seed()),
-        faults_(cluster_, workload_, options_, random_.draw_seed()) {
-    BranchObserver::current = this;
-    auto formatter = std::make_unique<spdlog::pattern_formatter>();
-    formatter->add_flag<ContextFormatter>('*', cluster_).set_pattern("%* %v");
-    spdlog::set_formatter(std::move(formatter));
-  }
-  ~Simulation() override {
-    BranchObserver::current = nullptr;
-    spdlog::set_pattern("%+");
+        faults_(cluster_, workload_, options_, random_.draw_seed()) {}
+  ~Simulation() {
     for (SimulatedNode& node : cluster_.get_nodes()) node.crash();
     for (DatabaseCopy& copy : faults_.get_copies()) copy.get_node().crash();
   }
@@ -142,19 +110,13 @@ class Simulation final : private BranchObserver {
     } else if (const Status status = recovery.take_value(); !status) {
       verdict_.report_violation("liveness", "{}", status.error().message);
     }
-    result_.violation = verdict_.get_violation();
-    result_.digest = compute_digest();
-    return std::move(result_);
+    return {verdict_.get_violation(), compute_digest(), observer_.get_branch_counts()};
   }
 
  private:
-  void observe_branch(std::string_view name) override {
-    spdlog::debug("branch: {}", name);
+  void observe_branch(std::string_view name) {
     if (name == "garbage collected on a full store") store_.get_history().observe_full_store();
     if (name == "lease released without a log record") store_.allow_lease_release();
-    auto entry = result_.branch_counts.find(name);
-    if (entry == result_.branch_counts.end()) entry = result_.branch_counts.emplace(name, 0).first;
-    ++entry->second;
   }
 
   void log_options() const {
@@ -465,13 +427,13 @@ class Simulation final : private BranchObserver {
   Random random_;
   ClusterOptions options_;
   Verdict verdict_;
-  SimulationResult result_;
   Cluster cluster_;
   Executor::Scope scope_;
   StoreAuditor store_;
   Workload workload_;
   FaultInjector faults_;
   BackupClient backups_{cluster_, store_, verdict_, options_.seed};
+  RunObserver observer_{cluster_, [this](std::string_view name) { observe_branch(name); }};
 };
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <iostream>
 #include <set>
 
+#include "simulation/damage/damage_simulation.h"
+
 namespace fstore::simulation {
 namespace {
 
@@ -139,6 +141,21 @@ TEST(SimulationTest, SeedsWithRoutersPassAndReachTheirRareBranches) {
         "repeated a read that became stale", "repeated a read that went backward", "repeated a refused read",
         "repeated a refused write"}) {
     EXPECT_TRUE(reached_branches.contains("router " + branch)) << branch;
+  }
+}
+
+TEST(SimulationTest, SeedsWithDamagePassAndReachTheirRareBranches) {
+  std::set<std::string> reached_branches;
+  for (uint64_t seed = 0; seed < kSeedCount / 3; ++seed) {
+    const SimulationResult result = run_damage_simulation(seed);
+    ASSERT_FALSE(result.violation) << "seed " << seed << ": " << result.violation->message;
+    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
+    if (seed >= 10) continue;
+    EXPECT_EQ(run_damage_simulation(seed).digest, result.digest) << "seed " << seed;
+  }
+  for (const char* branch : {"lost segment restored from a node", "repair discards writes", "repair keeps all writes",
+                             "token of a lost write refused"}) {
+    EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
   }
 }
 

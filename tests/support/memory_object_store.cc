@@ -67,7 +67,7 @@ ObjectListing MemoryBucket::list_objects(const std::string& prefix,
                                          const std::optional<std::string>& continuation_token) const {
   const std::lock_guard lock(mutex_);
   ObjectListing listing;
-  for (auto entry = objects_.lower_bound(continuation_token.value_or(prefix));
+  for (auto entry = objects_.lower_bound(std::max(continuation_token.value_or(prefix), prefix));
        entry != objects_.end() && entry->first.starts_with(prefix); ++entry) {
     if (listing.objects.size() == listing_page_size_) {
       listing.continuation_token = entry->first;

@@ -11,6 +11,9 @@ namespace fstore::repair {
 Task<Status> SurvivingLog::load_segment(LogSlot slot) {
   Entry& entry = entries_.at(slot);
   const auto summarize = [&](const SharedBytes& bytes) {
+    // A truncated segment can have the size of a seal.
+    entry.is_seal = decode_object<Seal>(*bytes).has_value();
+    if (entry.is_seal) return Status();
     return decode_segment(bytes).map([&](const Segment& segment) {
       entry.header = segment.header;
       entry.record_count = segment.records.size();
@@ -30,8 +33,7 @@ Task<Status> SurvivingLog::load_entries(LogSlot first_slot) {
   std::vector<LogSlot> slots;
   for (const ObjectSummary& object : *objects) {
     const std::optional<LogSlot> slot = parse_log_key(object.key);
-    const bool is_seal = is_seal_size(object.size);
-    if (slot && entries_.try_emplace(*slot, Entry{is_seal}).second && !is_seal) slots.push_back(*slot);
+    if (slot && entries_.try_emplace(*slot, Entry()).second) slots.push_back(*slot);
   }
   co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,
                                                [&](size_t index) { return load_segment(slots[index]); });

@@ -322,6 +322,7 @@ Task<> GarbageCollector::retry_root_backup() {
 Task<> GarbageCollector::run_deletions() {
   while (true) {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
+    if (errors_.get_fatal_error().is_ready()) co_return;
     const TimePoint now = get_current_time();
     const bool is_first_backup_due = !backed_up_root_ && !keeps_store_check_objects_;
     if (get_next_due_time() > now && !is_first_backup_due) {

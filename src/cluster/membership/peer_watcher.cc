@@ -218,9 +218,12 @@ Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
   for (size_t rank = 0; const Member* member : placement_->rank_members(pack)) {
     const bool is_owner = rank++ < placement_->get_copy_count() || member->owns_all_packs;
     const Peer* peer = find_peer(*member);
-    const bool is_accepting = peer != nullptr ? peer->is_reachable && peer->holder_slot != 0 &&
-                                                    pack > peer->finished_pack && peer->state == DiskState::kAccepting
-                                              : own_state_ == DiskState::kAccepting;
+    // A new peer gets no substitute and receives reads before its first reply, so its copies are awaited too.
+    const bool is_followed =
+        peer != nullptr && (peer->was_contacted ? peer->is_reachable && peer->holder_slot != 0 : member->is_connected);
+    const bool is_accepting = peer != nullptr
+                                  ? is_followed && pack > peer->finished_pack && peer->state == DiskState::kAccepting
+                                  : own_state_ == DiskState::kAccepting;
     const bool takes_packs = peer != nullptr ? peer->takes_packs : is_accepting;
     if (is_accepting && (is_owner ? takes_packs || shares_slowness(peer) : takes_packs && !has_substitute))
       holders.push_back(member);

@@ -74,6 +74,26 @@ TEST_P(SlowMemberTest, OtherNodesKeepUpAndReadNothingFromTheStore) {
   for (size_t index = 0; index <= kFollowerCount; ++index) get_store(index).set_request_hook({});
 }
 
+using JoiningMemberTest = SharedCacheFixture;
+
+TEST_F(JoiningMemberTest, PacksOfMemberWithoutAnyReplyGetSubstitutesBeforeTheirAdoption) {
+  options_.node.membership.copy_count = 1;
+  options_.node.primary.checkpoint.interval = 50ms;
+  create_database(2);
+  start_followers(1, 1);
+  wait_for_fills();
+  get_cluster().get_network().block_link(get_node(2).get_address(), get_node(1).get_address());
+  start_followers(2, 2);
+  ASSERT_TRUE(run_until([&] { return get_status(1).placement->get_members().size() == 2; }));
+  run_for(300ms);
+
+  commit_write({"TABLE.CREATE", "new"});
+  fill_table("new", 1000, 'b');
+  const Position position = get_snapshot(0)->point.position;
+  ASSERT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint.point.position >= position; }, 1500ms));
+  EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Follower, SlowMemberTest,
                          testing::Combine(testing::Values(Fault::kHungDisk, Fault::kSlowDisk, Fault::kSlowUplink,
                                                           Fault::kSlowLink, Fault::kPause),

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "simulation/cluster.h"
+#include "simulation/verdict.h"
+
+namespace fstore::simulation {
+
+// Writes rows with unique keys, and checks reads against the acknowledgements alone, because a damaged store does not
+// show which log was committed.
+class WriteLedger {
+ public:
+  WriteLedger(Cluster& cluster, Verdict& verdict) : cluster_(cluster), verdict_(verdict) {}
+
+  // Returns true if the node has acknowledged the row.
+  Task<bool> write_row(size_t node_index);
+  // Reads an acknowledged row with its token. Fails if the node refuses with another code than DIVERGED.
+  Task<Status> check_row(size_t node_index, size_t row_index, bool is_latest = false);
+  Task<Status> check_all_rows(size_t node_index);
+
+  // Rows are indexed in the order of their acknowledgements.
+  [[nodiscard]] size_t get_row_count() const { return rows_.size(); }
+  // The rows so far whose position exceeds `position` may get DIVERGED from now on.
+  void allow_loss_after(Position position);
+  [[nodiscard]] Position get_highest_position() const;
+
+ private:
+  struct AcknowledgedRow {
+    std::string key;
+    Position position = 0;
+    bool may_be_lost = false;
+  };
+
+  Task<Response> send_command(size_t node_index, CommandLine command);
+
+  Cluster& cluster_;
+  Verdict& verdict_;
+  std::deque<AcknowledgedRow> rows_;
+  uint64_t sent_count_ = 0;
+};
+
+}  // namespace fstore::simulation
