@@ -3,19 +3,27 @@
 #include <sys/eventfd.h>
 #include <sys/uio.h>
 
+#include <boost/container/small_vector.hpp>
+
 #include "runtime/base/aio_ring.h"
 
 namespace fstore {
+namespace {
+
+// After a submission has slept, the device's queue is likely to be full again.
+constexpr Duration kDelegationTime = 5s;
+
+}  // namespace
 
 AioQueue::AioQueue(EventLoop& loop, size_t depth, Fallback fallback)
     : loop_(loop),
       fallback_(std::move(fallback)),
       completions_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      events_(depth) {
+      events_(depth),
+      standby_(std::make_unique<StandbyThread>(loop)) {
   // Edge-triggered: each completion produces an event, so the eventfd never has to be read.
   loop_.watch(completions_.get(), EPOLLIN | EPOLLET, *this);
   loop_.add_poller(*this);
-  submission_thread_.start_thread("disk-submit");
 }
 
 Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth, Fallback fallback) {
@@ -27,7 +35,7 @@ Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth
 }
 
 AioQueue::~AioQueue() {
-  submission_thread_.stop();
+  standby_.reset();
   loop_.remove_poller(*this);
   loop_.unwatch(completions_.get());
   if (const auto count = static_cast<long>(submitted_count_))
@@ -45,13 +53,26 @@ void AioQueue::start_read(int descriptor, DiskRead& read) {
 
 bool AioQueue::poll() {
   const bool has_finished_reads = finish_reads();
-  if (!batch_.empty())
-    submission_thread_.post([this, batch = std::exchange(batch_, {})]() mutable { submit_reads(batch); });
-  return has_finished_reads;
+  if (batch_.empty() || standby_->is_running_loop()) return has_finished_reads;
+  if (delegated_batch_count_ > 0 || loop_.get_time() < delegation_end_time_) {
+    ++delegated_batch_count_;
+    standby_->post([this, batch = std::exchange(batch_, {})]() mutable {
+      submit_reads(batch);
+      --delegated_batch_count_;
+    });
+    return has_finished_reads;
+  }
+  batch_.swap(own_batch_);
+  const bool has_slept = standby_->call_with_standby([this] { submit_reads(own_batch_); });
+  own_batch_.clear();
+  if (!has_slept) return has_finished_reads;
+  delegation_end_time_ = loop_.get_time() + kDelegationTime;
+  poll();  // Submits the reads that the loop has started meanwhile.
+  return true;
 }
 
 void AioQueue::submit_reads(std::span<iocb> batch) {
-  std::vector<iocb*> pointers;
+  boost::container::small_vector<iocb*, 64> pointers;
   for (iocb& control : batch) pointers.push_back(&control);
   submitted_count_ += batch.size();
   for (size_t index = 0; index < batch.size();) {

@@ -5,13 +5,14 @@
 #include <vector>
 
 #include "cache/disk/disk_device.h"
-#include "runtime/base/event_loop.h"
+#include "runtime/base/standby_thread.h"
 
 namespace fstore {
 
 // The direct reads of one event loop, through Linux AIO. What one of its iterations has requested is submitted with one
-// system call. That sleeps while the device's queue is full, in spite of RWF_NOWAIT, so it runs on another thread. The
-// loop takes the completions from the kernel's ring without any system call.
+// system call. That sleeps while the device's queue is full, in spite of RWF_NOWAIT, so a StandbyThread guards it, and
+// makes the next submissions itself if one has slept. The loop takes the completions from the kernel's ring without any
+// system call.
 class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
  public:
   // Takes a read that the kernel could not start without blocking the loop.
@@ -30,7 +31,7 @@ class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
   AioQueue(EventLoop& loop, size_t depth, Fallback fallback);
   bool poll() override;
   void handle_events(uint32_t /*events*/) override { finish_reads(); }
-  // Runs on submission_thread_.
+  // Thread-safe.
   void submit_reads(std::span<iocb> batch);
   // Returns false if none has completed.
   bool finish_reads();
@@ -41,9 +42,12 @@ class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
   io_context_t context_ = nullptr;
   FileDescriptor completions_;
   std::vector<iocb> batch_;
+  std::vector<iocb> own_batch_;  // The one that the loop's own thread is submitting.
   std::vector<io_event> events_;
   std::atomic<size_t> submitted_count_ = 0;
-  EventLoop submission_thread_;
+  std::atomic<size_t> delegated_batch_count_ = 0;  // Those that the standby thread has yet to submit.
+  TimePoint delegation_end_time_ = kDistantPast;
+  std::unique_ptr<StandbyThread> standby_;
 };
 
 }  // namespace fstore

@@ -127,14 +127,25 @@ void EventLoop::run() {
   const Scope scope(*this);
   running_thread_ = std::this_thread::get_id();
   if (is_time_sliced_) time_slicer_.emplace();
-  while (!is_stopped_) {
-    const Duration dispatch_duration = poll_descriptors();
-    call_pollers();
-    run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
-    run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
-  }
+  while (!is_stopped_) run_iteration();
   time_slicer_.reset();
   running_thread_ = std::thread::id();
+}
+
+void EventLoop::run_as_substitute(const std::atomic<bool>& is_finished) {
+  FSTORE_CHECK(!is_time_sliced_);  // A TimeSlicer belongs to one thread.
+  const Scope scope(*this);
+  const std::thread::id own_thread = running_thread_.exchange(std::this_thread::get_id());
+  while (!is_stopped_ && !is_finished) run_iteration();
+  running_thread_ = own_thread;
+  wake_up();  // This thread may have consumed the wakeup of stop().
+}
+
+void EventLoop::run_iteration() {
+  const Duration dispatch_duration = poll_descriptors();
+  call_pollers();
+  run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
+  run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
 }
 
 void EventLoop::start_thread(std::string thread_name) {

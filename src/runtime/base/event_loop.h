@@ -87,12 +87,16 @@ class EventLoop final : public Executor {
 
   // Runs on the calling thread until stop().
   void run();
+  // Runs on the calling thread until `is_finished` or stop(), while the loop's own thread is blocked in a poller. See
+  // StandbyThread.
+  void run_as_substitute(const std::atomic<bool>& is_finished);
   // Runs on a new thread until stop(). `thread_name` has at most 15 characters.
   void start_thread(std::string thread_name);
   // Thread-safe. Joins the thread of start_thread() unless called from it. Pending callbacks do not run.
   void stop();
 
  private:
+  void run_iteration();
   // Returns the time that the watchers took.
   Duration poll_descriptors();
   // Returns the result of epoll_wait(). An empty `timeout` never expires.

@@ -16,6 +16,8 @@ namespace {
 enum class Kernel : uint8_t { kNormal, kWithoutAio, kRefusesSubmissions, kWithoutDirectIo };
 std::atomic<Kernel> kernel = Kernel::kNormal;
 std::atomic<size_t> submit_call_count = 0;
+std::atomic<bool> is_device_queue_full = false;
+std::atomic<std::thread::id> submitting_thread;
 
 }  // namespace
 
@@ -30,7 +32,9 @@ int __wrap_io_setup(int depth, io_context_t* context) {
 }
 
 int __wrap_io_submit(io_context_t context, long count, iocb** controls) {
+  submitting_thread = std::this_thread::get_id();
   ++submit_call_count;
+  is_device_queue_full.wait(true);
   return kernel == Kernel::kRefusesSubmissions ? -EAGAIN : __real_io_submit(context, count, controls);
 }
 
@@ -107,6 +111,34 @@ TEST_P(FileDeviceTest, BatchTakesOneSubmission) {
   if (GetParam() != Kernel::kRefusesSubmissions) EXPECT_EQ(submit_call_count, GetParam() == Kernel::kNormal ? 1 : 0);
 }
 
+TEST_P(FileDeviceTest, LoopRunsWhileItsSubmissionSleeps) {
+  if (GetParam() != Kernel::kNormal) return;
+  const auto start_read_on_loop = [&] {
+    std::promise<std::thread::id> thread;
+    loop_.post([&] {
+      device_.start_read(reads_.emplace_back(0, kReadBytes));
+      thread.set_value(std::this_thread::get_id());
+    });
+    return thread.get_future().get();
+  };
+  is_device_queue_full = true;
+  const std::thread::id own_thread = start_read_on_loop();
+  while (submit_call_count == 0) std::this_thread::yield();
+  EXPECT_EQ(submitting_thread, own_thread);
+  for (int count = 0; count < 3; ++count) EXPECT_NE(start_read_on_loop(), own_thread);
+  EXPECT_EQ(submit_call_count, 1);
+
+  is_device_queue_full = false;
+  is_device_queue_full.notify_all();
+  while (submit_call_count < 2) std::this_thread::yield();
+  EXPECT_NE(submitting_thread, own_thread);
+  EXPECT_EQ(start_read_on_loop(), own_thread);
+  for (AwaitedDiskRead& read : reads_) {
+    while (read.finished.get_generation() == 0) std::this_thread::yield();
+    EXPECT_EQ(read.result, kReadBytes);
+  }
+}
+
 TEST_P(FileDeviceTest, CompletionRingWrapsAround) {
   for (int round = 0; round < 10; ++round) expect_reads(7 * kDepth);
 }
@@ -128,10 +160,6 @@ TEST_P(FileDeviceTest, StopsWithAbandonedReadsInFlight) {
   started.get_future().wait();
   loop_.stop();
   const bool uses_aio = GetParam() == Kernel::kNormal || GetParam() == Kernel::kRefusesSubmissions;
-  // Another thread submits the reads.
-  for (int attempt = 0; uses_aio && submit_call_count == 0 && attempt < 100'000; ++attempt) {
-    std::this_thread::sleep_for(100us);
-  }
   EXPECT_EQ(submit_call_count > 0, uses_aio);
 }
 
