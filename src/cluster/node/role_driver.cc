@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/checkpoint/full_store_collector.h"
@@ -141,7 +142,7 @@ void RoleDriver::enter_state(RoleState previous, const Status& step_status) {
   const bool is_step_cancelled = std::exchange(step_, std::nullopt).has_value();
   const auto start_step = [this](Task<Status> step) { step_ = step_tasks_.spawn(std::move(step)); };
   const RoleState state = machine_.get_state();
-  if (primary_ && state != kLeading) primary_->get_sequencer().refuse_unsequenced_writes();
+  if (primary_ && state != kLeading) hold_returned_writes(primary_->get_sequencer().take_unsequenced_writes());
   switch (state) {
     case kStarting:
       return start_step(open_database_and_check_vacancy());
@@ -232,7 +233,7 @@ void RoleDriver::stop_leading() {
   record_rare_branch("primary stepped down");
   spdlog::warn("no longer the primary: another node took over from term {}", own_term_);
   is_primary_ = false;
-  primary_->step_down();
+  hold_returned_writes(primary_->step_down());
   primary_.reset();
   coordinator_link_.reset();
 }
@@ -363,8 +364,9 @@ Task<Status> RoleDriver::claim_term() {
   record_rare_branch(reason);
   spdlog::info("taking over from term {} ({})", term, reason);
   publisher_ = std::make_unique<LogPublisher>(replica_, responder_, term + 1, options_.membership);
-  Result<Leadership> leadership = co_await take_over(replica_, log_, *current, options_.advertise_address, random_(),
-                                                     reported_end_, [this] { return machine_.should_abandon_claim(); });
+  Result<Leadership> leadership = co_await take_over(
+      replica_, log_, *current, options_.advertise_address, random_(), reported_end_,
+      [this] { return machine_.should_abandon_claim(); }, [this] { publisher_->record_takeover_progress(); });
   FSTORE_CO_RETURN_IF_ERROR(leadership);
   leadership_ = std::move(*leadership);
   co_return Status();
@@ -403,7 +405,13 @@ Task<> RoleDriver::veto_takeovers(bool has_predecessor) {
 
 bool RoleDriver::is_primary_changing() const {
   const RoleState state = machine_.get_state();
+  // A delayed claim can take effect after the suspension has expired.
+  if (state == kLeading && publisher_->get_switchover_request_time() != kDistantPast) {
+    return replica_.freshness.has_reported_successor(own_term_, kDistantPast);
+  }
   if (!follower_) return state == kSuspended || state == kStopping || state == kResigning;
+  // The old primary may learn of a planned claim, and close the stream, before this node gets the store's reply.
+  if (state == kClaiming && machine_.is_takeover_planned()) return true;
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   // A primary that met its successor's seal learns that node's address only from the next read of the root.
   if (root->primary_address == options_.advertise_address) {
@@ -420,6 +428,14 @@ void RoleDriver::submit_write(ClientWrite write) {
   const bool is_predecessor = own_term_ != 0 && replica_.roots.get_newest_root()->term <= own_term_ + 1;
   if (!publisher_ && !is_predecessor) timeout = std::min(timeout, kVerificationTimeout);
   held_writes_.push_back({write.start_time + timeout, std::move(write)});
+}
+
+// `writes` arrived before those that are held already.
+void RoleDriver::hold_returned_writes(std::vector<ClientWrite> writes) {
+  for (ClientWrite& write : std::views::reverse(writes)) {
+    write.term = own_term_;
+    held_writes_.push_front({write.start_time + options_.primary.write_timeout / 2, std::move(write)});
+  }
 }
 
 void RoleDriver::release_held_writes() {

@@ -13,14 +13,6 @@
 
 namespace fstore {
 
-struct ClientWrite {
-  ClientId client;
-  Transaction transaction;
-  Term term;  // See NodeApi::submit_write().
-  TimePoint start_time;
-  Promise<WriteResult> reply;
-};
-
 // The I/O of RoleMachine: it runs the step of each state, and owns the components that exist only in some roles.
 // Used on the control executor, except where noted.
 class RoleDriver {
@@ -76,6 +68,7 @@ class RoleDriver {
 
   // True if a write would be refused now, but will soon be accepted or redirected.
   [[nodiscard]] bool is_primary_changing() const;
+  void hold_returned_writes(std::vector<ClientWrite> writes);
   void release_held_writes();
   void execute_write(ClientWrite write);
   [[nodiscard]] WriteResult get_write_refusal() const;

@@ -124,7 +124,8 @@ TimePoint RoleMachine::get_silence_deadline() const {
 TakeoverReason RoleMachine::find_takeover_reason() const {
   if (observed_.is_draining) return kNone;
   if (observed_.is_promotion_requested) return kPromotion;
-  const bool is_absent = proven_reason_ == kVacancy && observed_.verified_contact_time == kDistantPast;
+  // An unverified answer counts, as it does at the start: the verification needs the store, like the claim.
+  const bool is_absent = proven_reason_ == kVacancy && observed_.contact_time == kDistantPast;
   if (starts_as_primary_ && observed_.term == initial_term_ && (is_absent || observed_.is_primary_foreign)) {
     return kVacancy;
   }

@@ -95,6 +95,7 @@ class RoleMachine {
   [[nodiscard]] TakeoverReason get_takeover_reason() const { return reason_; }
   // True if this node has lost a term to another one, and has not reached a primary since.
   [[nodiscard]] bool has_lost_term() const { return lost_term_count_ > 0; }
+  [[nodiscard]] bool is_takeover_planned() const;
   [[nodiscard]] bool should_request_suspension() const;
   [[nodiscard]] bool should_abandon_claim() const { return !has_term_changed() && !has_takeover_reason(); }
 
@@ -123,7 +124,6 @@ class RoleMachine {
   [[nodiscard]] bool is_primary_stalled() const;
   [[nodiscard]] bool has_stall_ended() const { return !is_primary_stalled(); }
   [[nodiscard]] bool outperforms_primary() const;
-  [[nodiscard]] bool is_takeover_planned() const;
   [[nodiscard]] bool is_takeover_due() const;
   [[nodiscard]] bool has_request_timed_out() const;
   [[nodiscard]] bool has_backoff_ended() const;

@@ -26,6 +26,7 @@ class LogPublisher {
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
   // When a subscriber whose stream has started last sent a probe.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
+  void record_takeover_progress() { progress_time_ = get_current_time(); }
   // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
   void start_term(const LogWriter& writer, TermVerifier& verifier) {
     writer_ = &writer;
@@ -77,7 +78,7 @@ class LogPublisher {
   Replica replica_;
   ChallengeResponder& responder_;
   Term term_;
-  TimePoint progress_time_ = get_current_time();  // When the takeover began, or the last segment committed.
+  TimePoint progress_time_ = get_current_time();  // Of the takeover, and then of the last commit.
   Duration log_write_duration_{};
   const LogWriter* writer_ = nullptr;
   TermVerifier* verifier_ = nullptr;

@@ -80,9 +80,10 @@ Task<> Primary::decide_writes_in_flight() {
   }
 }
 
-void Primary::step_down() {
-  sequencer_.abort_writes(final_batch_count_);
+std::vector<ClientWrite> Primary::step_down() {
+  std::vector<ClientWrite> writes = sequencer_.abort_writes(final_batch_count_);
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
+  return writes;
 }
 
 Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {

@@ -37,8 +37,8 @@ class Primary {
   Task<> wait_until_deposed() { co_await deposed_.wait_for_change(0); }
   // May follow that. It tries for up to the write timeout to learn which writes precede the successor's seal.
   Task<> decide_writes_in_flight();
-  // Replies to all writes and stops the checkpointer. Only destruction may follow.
-  void step_down();
+  // Stops the checkpointer, and returns the result of Sequencer::abort_writes(). Only destruction may follow.
+  std::vector<ClientWrite> step_down();
 
  private:
   Task<> prepare_commit(std::shared_ptr<const Segment> segment);

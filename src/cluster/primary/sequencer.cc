@@ -72,8 +72,8 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
                                .weight = tenants_.get_settings(tenant).weight};
   const TransactionSize size = measure_transaction(transaction);
   const auto [entry, is_new] = clients_.try_emplace(client, Client{client});
-  const Write& write =
-      entry->second.writes.emplace_back(Write{std::move(transaction), std::move(reply), request, size});
+  const Write& write = entry->second.writes.emplace_back(
+      Write{std::move(transaction), std::move(reply), request, size, client, start_time});
   ++unanswered_count_;
   if (is_new) {
     client_tasks_.spawn(run_client(entry->second));
@@ -344,20 +344,32 @@ void Sequencer::find_overloading_tenants() {
   }
 }
 
-void Sequencer::refuse_unsequenced_writes() {
+std::vector<ClientWrite> Sequencer::take_unsequenced_writes() {
   client_tasks_.cancel_all();
+  std::vector<ClientWrite> writes;
   for (auto& [id, client] : std::exchange(clients_, {})) {
-    for (Write& write : client.writes) send_reply(write.reply, {Outcome::kReadOnly});  // No successor is verified yet.
+    for (Write& write : client.writes) take_write(write, writes);
   }
+  return writes;
 }
 
-void Sequencer::abort_writes(uint64_t final_batch_count) {
+std::vector<ClientWrite> Sequencer::abort_writes(uint64_t final_batch_count) {
   tasks_.cancel_all();
+  std::vector<ClientWrite> unsequenced = take_unsequenced_writes();
+  std::vector<ClientWrite> writes;
   for (SequencedWrite& sequenced : sequenced_) {
-    if (sequenced.batch_index >= final_batch_count) send_reply(sequenced.write.reply, {Outcome::kReadOnly});
+    if (sequenced.batch_index >= final_batch_count) take_write(sequenced.write, writes);
     abandon_sequenced_write(sequenced, "another node took over");
   }
-  refuse_unsequenced_writes();
+  std::ranges::move(unsequenced, std::back_inserter(writes));
+  return writes;
+}
+
+void Sequencer::take_write(Write& write, std::vector<ClientWrite>& output) {
+  if (!write.reply) return;
+  output.push_back({write.client, std::move(write.transaction), 0, write.start_time, std::move(*write.reply)});
+  write.reply.reset();
+  --unanswered_count_;
 }
 
 void Sequencer::send_reply(Reply& reply, WriteResult result) {

@@ -18,6 +18,14 @@ namespace fstore {
 // Bounds the uncommitted records, behind which every new one waits: their bytes, and the time to apply them.
 inline constexpr size_t kLogCapacityBytes = 32 * kMiB;
 
+struct ClientWrite {
+  ClientId client;
+  Transaction transaction;
+  Term term;  // See NodeApi::submit_write().
+  TimePoint start_time;
+  Promise<WriteResult> reply;
+};
+
 struct SequencerOptions {
   Duration write_timeout;
   size_t overlay_limit_bytes;
@@ -46,10 +54,11 @@ class Sequencer {
   // The sum of TransactionSize::overlay_bytes over all records of the term.
   [[nodiscard]] uint64_t get_sequenced_bytes() const { return sequenced_bytes_; }
   [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
-  // Replies kReadOnly to the writes that are not in the log yet.
-  void refuse_unsequenced_writes();
-  // Replies to every write. The sequencer is not used afterwards. At most `final_batch_count` batches can commit.
-  void abort_writes(uint64_t final_batch_count);
+  // Returns the writes that are not in the log yet, unanswered and in each client's order. Their `term` is 0.
+  std::vector<ClientWrite> take_unsequenced_writes();
+  // At most `final_batch_count` batches can commit. Returns the writes that are certainly not applied, as above, and
+  // replies to the others. The sequencer is not used afterwards.
+  std::vector<ClientWrite> abort_writes(uint64_t final_batch_count);
 
  private:
   using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.
@@ -59,6 +68,8 @@ class Sequencer {
     Reply reply;
     RequestContext request;
     TransactionSize size;
+    ClientId client = 0;
+    TimePoint start_time;
   };
   struct Client {
     ClientId id = 0;
@@ -98,6 +109,7 @@ class Sequencer {
   Task<> watch_waiting_writes();
   void find_overloading_tenants();
   void send_reply(Reply& reply, WriteResult result);
+  void take_write(Write& write, std::vector<ClientWrite>& output);
   void abandon_sequenced_write(SequencedWrite& sequenced, std::string reason);
 
   Replica replica_;

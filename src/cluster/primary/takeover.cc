@@ -63,13 +63,16 @@ Task<Result<StoredRoot>> store_claim(const Replica& replica, Log& log, StoredRoo
 // The store may have rolled the root back before `claim`, or have applied `claim` over a later root. Returns once that
 // is ruled out, or the root has another term. A missing object may be a false 404, so no failure ends the node.
 // The result is that of check_root().
-Task<uint64_t> verify_claim(const Replica& replica, Root claim) {
+Task<uint64_t> verify_claim(const Replica& replica, Root claim, std::function<void()> on_progress) {
   for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
     uint64_t applied_end_sequence = 0;
     if (const auto snapshot = replica.engine.get_snapshot()) applied_end_sequence = snapshot->point.next_slot.sequence;
     const Result<uint64_t> last_used_id =
         co_await check_root(replica.store, claim, {&replica.roots, applied_end_sequence});
-    if (last_used_id) co_return *last_used_id;
+    if (last_used_id) {
+      on_progress();
+      co_return *last_used_id;
+    }
     replica.errors.report_error("checking that the root is current", last_used_id.error());
     co_await backoff.sleep();
     if (const Result<StoredRoot> stored = co_await replica.roots.read_root();
@@ -86,12 +89,13 @@ Task<> wait_until_ready(Future<uint64_t> future) { co_await future.wait_until_re
 
 Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<ReportedLogEnd> reported_end,
-                                   std::function<bool()> should_abandon_claim) {
+                                   std::function<bool()> should_abandon_claim, std::function<void()> on_progress) {
   const std::string predecessor_address = current.root.primary_address;
   const bool is_duplicate = current.root.is_duplicate_at(replica.store.get_location());
   Result<StoredRoot> claimed = co_await store_claim(replica, log, std::move(current), std::move(address), nonce,
                                                     std::move(should_abandon_claim));
   FSTORE_CO_RETURN_IF_ERROR(claimed);
+  on_progress();
   // After the claim, the old primary acknowledges only batches that precede the seal.
   if (reported_end &&
       (reported_end->term + 1 != claimed->root.term || get_current_time() >= reported_end->expiry_time)) {
@@ -100,10 +104,11 @@ Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot 
 
   TaskGroup tasks;
   // A duplicate may have received a later manifest of its original without the log.
-  Future<uint64_t> last_used_id =
-      is_duplicate ? make_ready_future(claimed->root.checkpoint.id) : tasks.spawn(verify_claim(replica, claimed->root));
-  SealRequest request{claimed->root, predecessor_address, is_duplicate, reported_end,
-                      [&] { return wait_until_ready(last_used_id); }};
+  Future<uint64_t> last_used_id = is_duplicate ? make_ready_future(claimed->root.checkpoint.id)
+                                               : tasks.spawn(verify_claim(replica, claimed->root, on_progress));
+  SealRequest request{
+      claimed->root, predecessor_address, is_duplicate, reported_end, [&] { return wait_until_ready(last_used_id); },
+      on_progress};
   const Result<LogEnd> end = co_await log.seal_earlier_terms(std::move(request));
   FSTORE_CO_RETURN_IF_ERROR(end);
   claimed = co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed,

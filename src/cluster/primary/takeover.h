@@ -23,8 +23,9 @@ struct Leadership {
 //
 // Store errors are retried. Fails with kPreconditionFailed if another node claims a term, or if `should_abandon_claim`
 // holds after a failed attempt to store the claim. `reported_end` saves requests if it still holds at the claim.
+// `on_progress` is called a bounded number of times: after steps 1 and 2, and see SealRequest.
 Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<ReportedLogEnd> reported_end,
-                                   std::function<bool()> should_abandon_claim);
+                                   std::function<bool()> should_abandon_claim, std::function<void()> on_progress);
 
 }  // namespace fstore

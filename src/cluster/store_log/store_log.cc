@@ -33,10 +33,15 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
   tailer_.expect_segments_in_flight();
   LogEndHints hints{request.reported_end};
   std::optional<LogSlot> filled_slot;
+  LogSlot newest_slot;
   for (Backoff backoff;;) {
     const LogEnd end = co_await tailer_.catch_up(std::exchange(hints, {request.reported_end}));
     FSTORE_CO_RETURN_IF_ERROR(check_claim_is_newest(claim, end));
     const LogSlot slot = end.free_slot;
+    if (slot > newest_slot) {
+      newest_slot = slot;
+      request.on_progress();
+    }
     if (replica_.engine.get_snapshot()->point.next_slot.sequence > slot.sequence) continue;
     // The free slot of an outdated root may have been collected.
     co_await request.wait_for_verified_claim();

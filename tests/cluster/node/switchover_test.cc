@@ -66,7 +66,7 @@ TEST_F(SwitchoverTest, PrimaryThatCannotCommitIsReplacedRegardless) {
   run_for(10ms);
   send_command(1, {"PROMOTE"});
   EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3600ms));
-  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "READONLY");
+  EXPECT_THAT(wait_for_reply(reply).value.text, HasSubstr("READONLY primary=" + get_node(1).get_address()));
   remove_faults(0);
   run_for(1s);
   EXPECT_THAT(scan_table(2, "t"), testing::IsEmpty());
@@ -76,10 +76,11 @@ TEST_F(SwitchoverTest, WritesResumeIfTheCandidateCannotClaimTheTerm) {
   wait_for_checkpoint();
   inject_fault(1, kPut, kRootKey, kFailRequest);
   send_command(1, {"PROMOTE"});
-  run_for(500ms);
   const TimePoint start_time = get_time();
+  run_for(500ms);
   EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "held"}).get_error_code(), "");
-  EXPECT_LT(get_time() - start_time, 4s);
+  // 3 s of suspension, and 45 ms for each request of the preparation and of the commit.
+  EXPECT_LT(get_time() - start_time, 3300ms);
   for (int round = 0; round < 10; ++round, run_for(1s)) put_row("k", "accepted");
   EXPECT_EQ(read_stored_root().term, 1);
 }
@@ -97,10 +98,71 @@ TEST_F(SwitchoverTest, ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndetermi
   std::vector<std::string> expected;
   for (size_t index = 0; index < replies.size(); ++index) {
     const Response response = wait_for_reply(replies[index]);
-    ASSERT_THAT(response.get_error_code(), testing::AnyOf("", "READONLY"));
-    if (response.get_error_code().empty()) expected.insert(expected.end(), {make_key(index), "v"});
+    if (response.get_error_code().empty()) {
+      expected.insert(expected.end(), {make_key(index), "v"});
+    } else {
+      ASSERT_THAT(response.value.text, HasSubstr("READONLY primary=" + get_node(1).get_address()));
+    }
   }
   EXPECT_EQ(scan_table(2, "t"), expected);
+}
+
+TEST_F(SwitchoverTest, SuccessorWhoseStepsAreSlowKeepsTheTerm) {
+  inject_fault(1, kPut, kRootKey, kHoldResponse);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return read_stored_root().term == 2; }));
+  for (const auto& [operation, prefix] : {std::pair(kList, "checkpoints/"), std::pair(kPut, "log/")}) {
+    run_for(4s);
+    remove_faults(1);
+    inject_fault(1, operation, prefix, kHoldRequest);
+  }
+  run_for(4s);
+  remove_faults(1);
+  wait_for_takeover(1);
+  EXPECT_EQ(read_stored_root().term, 2);
+}
+
+TEST_F(SwitchoverTest, SuccessorHoldsWritesWhileTheReplyToItsClaimIsDelayed) {
+  inject_fault(1, kPut, kRootKey, kHoldResponse);
+  inject_fault(1, kGet, "log/", kHoldRequest);  // Nor does it read the root to confirm the end of the log.
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return !get_node(0).is_primary(); }));
+  run_for(100ms);
+  const Future<Response> reply = send_command(1, {"ROW.PUT", "t", "k", "1"});
+  run_for(100ms);
+  remove_faults(1);
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+}
+
+class UnsequencedWriteTest : public ClusterFixture {
+ protected:
+  UnsequencedWriteTest() {
+    options_.node.slices = {.cost = 10, .pause = 10ms};
+    start_cluster();
+    run_for(1s);
+  }
+
+  // Node 0 needs 0.5 s to validate the transaction, and suspends its writes meanwhile.
+  Response promote_during_validation() {
+    CommandLine command{"ROW.PUT", "t"};
+    for (size_t index = 0; index < 500; ++index) command.insert(command.end(), {make_key(index), "v"});
+    const Future<Response> reply = send_command(0, command);
+    run_for(100ms);
+    send_command(1, {"PROMOTE"});
+    return wait_for_reply(reply);
+  }
+};
+
+TEST_F(UnsequencedWriteTest, RefusalNamesTheSuccessor) {
+  EXPECT_THAT(promote_during_validation().value.text, HasSubstr("READONLY primary=" + get_node(1).get_address()));
+  wait_for_takeover(1);
+  EXPECT_THAT(scan_table(2, "t"), testing::IsEmpty());
+}
+
+TEST_F(UnsequencedWriteTest, CommitsIfWritesResume) {
+  inject_fault(1, kPut, kRootKey, kFailRequest);
+  EXPECT_EQ(promote_during_validation().get_error_code(), "");
+  EXPECT_EQ(get_branch_count("writes resumed without a switchover"), 1);
 }
 
 TEST_F(SwitchoverTest, StoppingPrimaryWaitsWhileItsSuccessorReadsTheCatalog) {
