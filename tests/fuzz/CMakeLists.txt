@@ -20,6 +20,7 @@ fstore_add_fuzzer(object ${format_directory}/catalog.cc ${format_directory}/codi
                   ${format_directory}/log_segment.cc ${format_directory}/object_keys.cc)
 fstore_add_fuzzer(page ${format_directory}/page.cc ${format_directory}/page_compression.cc)
 fstore_add_fuzzer(peer ${PROJECT_SOURCE_DIR}/src/cache/peer/peer_protocol.cc)
+fstore_add_fuzzer(link ${PROJECT_SOURCE_DIR}/src/server/resp/link_frames.cc)
 fstore_add_fuzzer(request ${PROJECT_SOURCE_DIR}/src/server/resp/request_parser.cc)
 target_link_libraries(request_fuzzer PRIVATE absl::strings)
 file(GLOB log_node_sources ${PROJECT_SOURCE_DIR}/src/quorum/member/*.cc)

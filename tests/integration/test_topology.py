@@ -22,6 +22,7 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
 
     topology = get_topology(reader)
     assert topology.pop("staleness_ms") >= 0
+    assert topology.pop("reader_count") >= 1
     assert topology.pop("checkpoint_id") <= follower.get_info()["checkpoint_id"]
     assert topology == {
         "node_id": follower_id,

@@ -1,5 +1,7 @@
 #include "simulation/channel_server.h"
 
+#include "server/session/link_session.h"
+
 namespace fstore::simulation {
 
 void ChannelServer::add_channel(std::unique_ptr<Channel> channel) {
@@ -10,16 +12,23 @@ void ChannelServer::add_channel(std::unique_ptr<Channel> channel) {
 Task<> ChannelServer::serve_channel(std::unique_ptr<Channel> channel) {
   constexpr size_t kSegmentBytes = 1500;
   std::optional<Session> session;
-  const auto send_replies = [&] {
-    for (std::string_view output; !(output = session->get_output().substr(0, kSegmentBytes)).empty();) {
+  std::optional<LinkSession> link;
+  const auto send_output = [&](auto& source) {
+    for (std::string_view output; !(output = source.get_output().substr(0, kSegmentBytes)).empty();) {
       channel->send_message(share_bytes(std::string(output)));
-      session->consume_output(output.size());
+      source.consume_output(output.size());
     }
   };
-  session.emplace(worker_, send_replies);
+  session.emplace(worker_, [&] { send_output(*session); });
   while (const Result<SharedBytes> message = co_await channel->receive_message(Duration::max())) {
+    if (link) {
+      link->receive_bytes(**message);
+      continue;
+    }
     session->receive_bytes(**message);
-    send_replies();
+    send_output(*session);
+    if (session->get_state() != SessionState::kLinking) continue;
+    link.emplace(worker_, session->get_link_request(), [&] { send_output(*link); });
   }
 }
 

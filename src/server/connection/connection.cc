@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kSendSliceBytes = 256 * kKiB;
 constexpr Duration kLingerInterval = 1s;
 constexpr Duration kLingerTimeout = 30s;
-// A smaller transfer does not end a stall, or a client could hold memory for ever by sending single bytes.
-constexpr size_t kMinProgressBytes = kMiB;
-constexpr Duration kMaxStallCheckInterval = 1s;
 
 bool has_unacknowledged_output(int descriptor) {
   int byte_count = 0;
@@ -70,15 +67,6 @@ void Connection::drain() {
   synchronize_with_session();
 }
 
-Duration Connection::measure_stall(TimePoint now) {
-  if (now - std::exchange(stall_check_time_, now) > kMaxStallCheckInterval || transferred_bytes_ >= kMinProgressBytes ||
-      !session_.is_waiting_for_client()) {
-    stall_start_time_ = now;
-    transferred_bytes_ = 0;
-  }
-  return now - stall_start_time_;
-}
-
 void Connection::handle_events(uint32_t events) {
   if (!try_resume()) return;
   if ((events & watched_events_ & EPOLLIN) != 0) {
@@ -119,7 +107,7 @@ void Connection::receive_before_turn() {
 }
 
 void Connection::record_transfer(size_t received_bytes, size_t sent_bytes) {
-  transferred_bytes_ += received_bytes + sent_bytes;
+  record_progress(received_bytes + sent_bytes);
   migration_budget_.record_transfer(work_, received_bytes, sent_bytes);
 }
 
@@ -165,7 +153,7 @@ void Connection::update_login_timer() {
 }
 
 void Connection::finish_session() {
-  if (session_.get_state() == Session::State::kReplicating) return release_socket(true);
+  if (session_.get_state() != SessionState::kClosed) return release_socket(session_.get_state());
   const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
   if (transfer.is_failed() || transfer.is_end_of_stream ||
       (transfer.byte_count == 0 && !has_unacknowledged_output(descriptor_))) {
@@ -191,11 +179,11 @@ void Connection::watch_events(uint32_t events) {
   loop_.watch(descriptor_, events, *this);
 }
 
-void Connection::release_socket(bool is_subscriber) {
+void Connection::release_socket(SessionState state) {
   if (!try_resume() || !socket_) return;
   loop_.unwatch(descriptor_);
   session_.get_client_entry().set_descriptor(-1);
-  owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), is_subscriber);
+  owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), state);
 }
 
 }  // namespace fstore

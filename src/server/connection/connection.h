@@ -9,6 +9,7 @@
 #include "runtime/net/socket.h"
 #include "server/connection/migration_budget.h"
 #include "server/connection/request_round.h"
+#include "server/session/session_owner.h"
 
 namespace fstore {
 
@@ -17,16 +18,16 @@ namespace fstore {
 // While its session has no work, a connection is *parked*: any thread may then take its socket, and continue the
 // session in a new Connection. So its own thread resumes it before each use, and does nothing if that fails. A
 // connection with a backlog is parked only to be handed over at once, with its unparsed input.
-class Connection final : private EventLoop::Watcher, private RequestRound::Member {
+class Connection final : public SessionOwner, private EventLoop::Watcher, private RequestRound::Member {
  public:
   class Owner {
    public:
     virtual ~Owner() = default;
     // The connection of `descriptor`, which has caused `work`, has just been parked.
     virtual void handle_parked_connection(int descriptor, MigrationBudget::Work work) = 0;
-    // The connection is finished. The owner destroys it, but not inside this call. If `is_subscriber`, the peer has
-    // sent REPLICATE and `socket` carries replication messages from now on.
-    virtual void release_connection(Connection& connection, Socket socket, bool is_subscriber) = 0;
+    // The connection is finished. The owner destroys it, but not inside this call. After REPLICATE or LINK,
+    // `state` says which protocol `socket` carries from now on.
+    virtual void release_connection(Connection& connection, Socket socket, SessionState state) = 0;
   };
 
   // Shared by the connections of one loop.
@@ -48,16 +49,13 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // Stops receiving once the current request or transaction is complete, and closes after the replies to the requests
   // received so far.
   void drain();
-  // Closes at once, discarding unsent replies.
-  void close() { release_socket(false); }
+  void close() override { release_socket(SessionState::kClosed); }
 
   [[nodiscard]] const Login& get_login() const { return session_.get_login(); }
   // False if it is closed, or parked and so holds no memory.
   [[nodiscard]] bool is_active() const { return state_.load(std::memory_order_relaxed) == State::kActive && socket_; }
-  Session& get_session() { return session_; }
-  // Called periodically while memory is short. For how long the session has been waiting for a client that transfers
-  // almost nothing.
-  Duration measure_stall(TimePoint now);
+  Session& get_session() override { return session_; }
+  [[nodiscard]] MemoryUsage get_memory_usage() const override { return session_.get_memory_usage(); }
 
  private:
   enum class State : uint8_t { kActive, kParked, kTaken };
@@ -79,7 +77,7 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // Closes once the client has received all output, or at `deadline`.
   void start_linger_timer(TimePoint deadline);
   void watch_events(uint32_t events);
-  void release_socket(bool is_subscriber);
+  void release_socket(SessionState state);
 
   EventLoop& loop_;
   Owner& owner_;
@@ -93,9 +91,6 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   uint32_t watched_events_ = EPOLLIN;
   bool has_peer_shut_down_ = false;
   bool is_draining_ = false;
-  size_t transferred_bytes_ = 0;  // Since stall_start_time_.
-  TimePoint stall_start_time_;
-  TimePoint stall_check_time_ = kDistantPast;
   std::optional<TimerId> linger_timer_;
   std::optional<TimerId> login_timer_;
   const Duration auth_timeout_;

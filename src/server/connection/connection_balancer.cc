@@ -27,7 +27,7 @@ class ConnectionBalancer::Reader final : private EventLoop::Poller {
  public:
   Reader(ConnectionBalancer& balancer, SessionContext& context, EventLoop& reader_loop, EventLoop& control_loop)
       : loop(reader_loop),
-        group(context, loop, control_loop, balancer.connection_count_),
+        group(context, loop, control_loop, balancer.connection_count_, balancer.groups_),
         readers_(balancer.readers_),
         inspected_index_(readers_.size()) {
     loop.add_poller(*this);

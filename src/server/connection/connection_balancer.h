@@ -36,6 +36,7 @@ class ConnectionBalancer {
   class Reader;
 
   std::atomic<size_t> connection_count_ = 0;
+  std::vector<ConnectionGroup*> groups_;
   std::vector<std::unique_ptr<Reader>> readers_;
   TimePoint balancing_time_;
 };

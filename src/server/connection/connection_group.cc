@@ -16,7 +16,7 @@ constexpr Duration kStallTimeout = 5s;
 constexpr size_t kMaxAdoptedCount = 8;
 
 struct MemoryHolder {
-  Connection* connection;
+  SessionOwner* connection;
   MemoryUsage usage;
   bool is_stalled;
 };
@@ -24,12 +24,14 @@ struct MemoryHolder {
 }  // namespace
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop,
-                                 std::atomic<size_t>& connection_count)
+                                 std::atomic<size_t>& connection_count, std::vector<ConnectionGroup*>& groups)
     : loop_(loop),
       control_loop_(control_loop),
       connection_count_(connection_count),
+      groups_(groups),
       worker_(context, loop),
       round_(loop, worker_) {
+  groups.push_back(this);
   loop_.observe_polls([this](TimePoint now) {
     worker_.start_round();
     migration_budget_.advance_time(now);
@@ -40,6 +42,7 @@ void ConnectionGroup::drain_connections() {
   loop_.post([this] {
     is_draining_ = true;
     for (const auto& [key, connection] : connections_) connection->drain();
+    for (auto& link : links_) link->get_session().drain();
   });
 }
 
@@ -134,20 +137,29 @@ void ConnectionGroup::reclaim_memory() {
   loop_.post([this] { relieve_memory_pressure(); });
 }
 
+std::vector<SessionOwner*> ConnectionGroup::list_owners() {
+  std::vector<SessionOwner*> owners;
+  for (const auto& [key, connection] : connections_) {
+    if (connection->is_active()) owners.push_back(connection.get());
+  }
+  for (auto& link : links_) link->get_session().list_owners(owners);
+  return owners;
+}
+
 void ConnectionGroup::relieve_memory_pressure() {
   const MemoryPool& pool = *worker_.reads.memory;
   const bool is_queue_exceeded = pool.get_queue().is_exceeded();
   if (!is_queue_exceeded && !pool.is_under_pressure()) return;
   const TimePoint now = loop_.get_time();
   std::vector<MemoryHolder> holders;
-  for (const auto& [key, connection] : connections_) {
-    const MemoryUsage usage = connection->is_active() ? connection->get_session().get_memory_usage() : MemoryUsage();
+  for (SessionOwner* connection : list_owners()) {
+    const MemoryUsage usage = connection->get_memory_usage();
     const bool holds_scarce_memory =
         (is_queue_exceeded && usage.queue_bytes > 0) || (pool.is_under_pressure() && usage.pool_bytes > 0);
     if (!holds_scarce_memory) continue;
     connection->get_session().shorten_wait();
     connection->get_session().release_backlog_memory(now);
-    holders.push_back({connection.get(), usage, connection->measure_stall(now) >= kStallTimeout});
+    holders.push_back({connection, usage, connection->measure_stall(now) >= kStallTimeout});
   }
   size_t pool_bytes = pool.get_used_bytes();  // A closed connection releases its memory only after this call.
   const auto evict_holder = [&](const MemoryHolder& holder) {
@@ -175,7 +187,19 @@ void ConnectionGroup::relieve_memory_pressure() {
   }
 }
 
-void ConnectionGroup::release_connection(Connection& connection, Socket socket, bool is_subscriber) {
+void ConnectionGroup::add_link(Socket socket, const LinkRequest& request) {
+  const auto entry = links_.emplace(links_.end());
+  entry->emplace(loop_, worker_, std::move(socket), request, [this, entry] {
+    loop_.post([this, entry] {
+      (*entry)->get_session().detach_writes();
+      links_.erase(entry);
+      --connection_count_;
+    });
+  });
+  if (is_draining_) (*entry)->get_session().drain();
+}
+
+void ConnectionGroup::release_connection(Connection& connection, Socket socket, SessionState state) {
   {
     const MutexLock lock(mutex_);
     open_connections_.erase(socket.get_descriptor());
@@ -185,7 +209,14 @@ void ConnectionGroup::release_connection(Connection& connection, Socket socket, 
     connections_.erase(key);
     --connection_count_;
   });
-  if (!is_subscriber) return;
+  if (state == SessionState::kClosed) return;
+  if (state == SessionState::kLinking) {
+    const LinkRequest& request = connection.get_session().get_link_request();
+    ConnectionGroup& group = *groups_[request.reader_index % groups_.size()];
+    ++connection_count_;
+    return group.loop_.post(
+        [&group, socket = std::move(socket), request]() mutable { group.add_link(std::move(socket), request); });
+  }
   NodeApi& node = worker_.context.node;
   const ChannelKind kind = connection.get_session().get_channel_kind();
   auto& loop = kind == ChannelKind::kLog           ? control_loop_

@@ -106,6 +106,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kSentinel:
     case kSubscribe:
     case kUnsubscribe:
+    case kLink:  // Each stream needs a login of its own.
     case kSnapshotBegin:
     case kSnapshotEnd:
     case kMulti:

@@ -23,6 +23,11 @@ void ClientEntry::set_descriptor(int descriptor) {
   update_anonymous_entry();
 }
 
+void ClientEntry::set_address(std::string address) {
+  const MutexLock lock(mutex_);
+  identity_.address = std::move(address);
+}
+
 void ClientEntry::set_names(std::string_view name, std::string_view user) {
   const MutexLock lock(mutex_);
   identity_.name = name;

@@ -35,6 +35,8 @@ class ClientEntry {
 
   // The owner of the socket passes -1 before it closes the socket.
   void set_descriptor(int descriptor);
+  // For a stream of a router's link, which has no socket.
+  void set_address(std::string address);
   void set_names(std::string_view name, std::string_view user);
   // Keeps a copy of `login`, since an idle session does not refresh its own.
   void set_login(const Login& login);

@@ -1,5 +1,6 @@
 #include "server/session/command_executor.h"
 
+#include "server/resp/link_frames.h"
 #include "server/session/authorization.h"
 #include "server/session/info_reply.h"
 #include "server/session/purge_command.h"
@@ -146,6 +147,21 @@ bool CommandExecutor::refresh_login() {
   return true;
 }
 
+bool CommandExecutor::try_rebind(const Login& login, Protocol protocol) {
+  if (final_state_ != SessionState::kOpen || writer_.is_in_transaction() || has_pending_writes() ||
+      reader_.get_session().is_in_snapshot() || subscriber_) {
+    return false;
+  }
+  client_.protocol = protocol;
+  client_.write_term = kAnyTerm;
+  // Each version of a user has its own permissions.
+  if (&login.get_permissions() == &login_.get_permissions()) return true;
+  login_ = login;
+  login_.refresh_user();
+  publish_names();
+  return true;
+}
+
 Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePoint now) {
   ReadRequest& read = request.read;
   const bool begins_snapshot = request.command->id == CommandId::kSnapshotBegin;
@@ -221,6 +237,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   const CommandId command = request.command->id;
   if (command == CommandId::kIdentify) return execute_identify(request.arguments);
   if (command == CommandId::kReplicate) return execute_replicate(request.arguments);
+  if (command == CommandId::kLink) return execute_link(request.arguments);
   if (command == CommandId::kSentinel) return execute_sentinel(request.arguments);
   if (command == CommandId::kSubscribe || command == CommandId::kUnsubscribe)
     return execute_subscriber_command(request);
@@ -252,6 +269,23 @@ Wait CommandExecutor::execute_replicate(Arguments arguments) {
   }
   final_state_ = SessionState::kReplicating;
   get_reply_writer().write_status("OK");
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_link(Arguments arguments) {
+  const Result<uint64_t> node_id = parse_unsigned_integer("node id", arguments[1]);
+  const Result<uint64_t> reader_index = parse_unsigned_integer("reader", arguments[2]);
+  const Result<uint64_t> window_bytes = parse_unsigned_integer("window", arguments[3]);
+  if (const auto& first = !node_id ? node_id : !reader_index ? reader_index : window_bytes; !first) {
+    reject_request(first.error().message);
+  } else if (*node_id != worker_.context.node.get_status().node_id) {
+    reject_request(fmt::format("this node does not have the id {}", *node_id));
+  } else {
+    link_request_ =
+        std::make_unique<LinkRequest>(*reader_index, std::min<uint64_t>(*window_bytes, kMaxWindowBytes), client_entry_);
+    final_state_ = SessionState::kLinking;
+    get_reply_writer().write_status("OK");
+  }
   return Wait::kNone;
 }
 

@@ -16,6 +16,14 @@ enum class SessionState : uint8_t {
   kOpen,
   kClosed,       // The owner sends the remaining output and closes the connection.
   kReplicating,  // The owner sends the remaining output and passes the connection to the node.
+  kLinking,      // The owner sends the remaining output and passes the connection to a LinkSession.
+};
+
+// The arguments of LINK.
+struct LinkRequest {
+  size_t reader_index = 0;  // Modulo the number of readers.
+  size_t max_window_bytes = 0;
+  std::shared_ptr<ClientEntry> client;
 };
 
 // Authorizes and executes the requests of one session, and appends their replies in order. Only writes overlap: a write
@@ -43,10 +51,13 @@ class CommandExecutor {
   void close_session(std::string_view reason, std::string_view code);
   // Applies a change of the user's entry, and returns whether there was one.
   bool refresh_login();
+  // Continues as `login` with `protocol`. Fails unless the earlier requests have left nothing open.
+  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
 
   // Takes effect once the earlier requests are answered.
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }
   [[nodiscard]] ChannelKind get_channel_kind() const { return channel_kind_; }
+  [[nodiscard]] const LinkRequest& get_link_request() const { return *link_request_; }
   [[nodiscard]] const Login& get_login() const { return login_; }
   ClientEntry& get_client_entry() { return *client_entry_; }
   SessionReader& get_reader() { return reader_; }
@@ -71,6 +82,7 @@ class CommandExecutor {
   Wait execute_login(const Request& request);
   Wait execute_control_command(const Request& request);
   Wait execute_replicate(Arguments arguments);
+  Wait execute_link(Arguments arguments);
   Wait execute_identify(Arguments arguments);
   Wait execute_sentinel(Arguments arguments);
   Wait execute_subscriber_command(const Request& request);
@@ -100,6 +112,7 @@ class CommandExecutor {
   ReplyQueue& replies_;
   SessionState final_state_ = SessionState::kOpen;
   ChannelKind channel_kind_ = ChannelKind::kLog;
+  std::unique_ptr<LinkRequest> link_request_;
   Login login_;
   ClientState client_;
   std::shared_ptr<ClientEntry> client_entry_;

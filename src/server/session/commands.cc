@@ -55,6 +55,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"PURGE", kPurge, kControl, -3, "Starts a step of fstore purge, and returns which parts are finished."},
     {"REPLICATE", kReplicate, kControl, -1,
      "Turns the connection into a stream of the log or of pages; used between nodes."},
+    {"LINK", kLink, kControl, 4, "Turns the connection into a link with many streams; used by routers."},
     {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},
     {"ROLE", kRole, kControl, 1, "Returns the node's role, and its primary or followers."},
     {"TOPOLOGY", kTopology, kControl, 1, "Returns the node's id and readiness, and the nodes that it has verified."},

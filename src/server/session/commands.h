@@ -48,6 +48,7 @@ enum class CommandId : uint8_t {
   kPromote,
   kPurge,
   kReplicate,
+  kLink,
   kIdentify,
   kRole,
   kTopology,

@@ -140,6 +140,13 @@ void Session::finish_receive(const Reception& reception) {
   reserve_input();
 }
 
+bool Session::try_rebind(const Login& login, Protocol protocol) {
+  if (blocker_ != Blocker::kNone || !requests_.is_empty() || !executor_.try_rebind(login, protocol)) return false;
+  anonymous_offset_ = requests_.get_input().get_stream_offset();
+  admission_.forget_client();
+  return true;
+}
+
 void Session::close_input() {
   is_input_closed_ = true;
   notice_end_of_input();

@@ -78,6 +78,10 @@ class Session {
   void stop_execution() { blocker_ = Blocker::kNone; }
   // In State::kReplicating.
   [[nodiscard]] ChannelKind get_channel_kind() const { return executor_.get_channel_kind(); }
+  // In State::kLinking.
+  [[nodiscard]] const LinkRequest& get_link_request() const { return executor_.get_link_request(); }
+  // Passes the session to another client of a router. Fails unless it has no request, transaction or snapshot.
+  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
   ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 

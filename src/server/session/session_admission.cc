@@ -36,6 +36,13 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
   detector_ = previous->detector_;
 }
 
+void SessionAdmission::forget_client() {
+  mark_end_time_ = kDistantPast;
+  last_tenant_ = kNoTenant;
+  mixed_turn_count_ = 0;
+  detector_ = {};
+}
+
 CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,
                                       const Turn& turn) {
   note_tenant(request, permissions);

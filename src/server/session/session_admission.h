@@ -76,6 +76,9 @@ class SessionAdmission {
     }
   }
 
+  // The next requests are from another client, which counts as one of a single tenant until it uses a second.
+  void forget_client();
+
   OpenLoopDetector& get_detector() { return detector_; }
   // After a turn or an arrival that leaves or ends a backlog.
   void update_backlog(size_t backlog_bytes);

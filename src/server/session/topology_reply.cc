@@ -39,6 +39,7 @@ Task<Topology> collect_topology(SessionWorker& worker) {
       [&context = worker.context, promise]() mutable { promise.set_value(get_topology(context)); });
   Topology topology = co_await promise.get_future();
   topology.options = worker.context.options;
+  topology.reader_count = worker.context.counters.size();
   if (topology.condition.is_serving) {
     // Read last, so that the reply has no lower position than a read that this thread has served meanwhile.
     const ReadSection section(worker.reads.reader);
@@ -61,7 +62,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 18 : 15);
+  writer.write_map_header(condition.is_serving ? 19 : 16);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_text("store_id", fmt::format("{:016x}", topology.options.store_id));
@@ -79,6 +80,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   }
   write_duration("write_timeout_ms", topology.options.write_timeout);
   write_duration("snapshot_timeout_ms", topology.options.snapshot_timeout);
+  write_number("reader_count", topology.reader_count);
   write_number("primary_id", status.primary_id);
   // A router compares the terms of all nodes, and binds each write to one, so it needs no proof of this term.
   write_text("primary_address", status.primary_id != 0 ? status.recorded_primary_address : "");

@@ -15,7 +15,8 @@ struct Topology {
   std::string zone;
   std::string address;                    // Advertised.
   std::vector<SubscriberInfo> followers;  // The connected ones. Only the primary has any.
-  SessionOptions options{};               // Set by collect_topology().
+  SessionOptions options{};               // Set by collect_topology(), like the next.
+  size_t reader_count = 0;
 };
 
 // Returns the host, without brackets, and the port. Both are empty if `address` is.

@@ -1,0 +1,107 @@
+// The frames of a router's link to a node, which carries many RESP streams. See docs/architecture.md.
+//
+// A frame has a header of 8 bytes: its type (1), the size of its payload (3) and an id (4), in little-endian order. The
+// payload of kData is RESP. Every other payload starts with a number of 8 bytes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "runtime/base/bytes.h"
+#include "server/resp/reply_writer.h"
+
+namespace fstore {
+
+// The router chooses both kinds of id.
+using StreamId = uint32_t;
+using LoginHandle = uint32_t;
+// Stands for the rights of a connection that has sent no AUTH.
+inline constexpr LoginHandle kAnonymousHandle = 0;
+
+enum class FrameType : uint8_t {
+  kData,    // Bytes of a stream, within the sender's window.
+  kWindow,  // The receiver may send `number` more bytes on the stream.
+  // From the router. `number` is an encoded StreamBinding.
+  kOpen,
+  kRebind,  // Passes a stream without requests in progress to another client.
+  // Cancels the stream. From the node, `number` is how many of the stream's bytes it has passed on for execution.
+  kClose,
+  kRefuse,  // Like the node's kClose, because the login of the stream's handle is rejected.
+  // From the router. The id is a new handle, `number` the size of the user's name, and `bytes` the name and the
+  // password. Streams can use the handle at once, and wait until the node has verified it.
+  kLogin,
+  kAccept,  // The node has verified the handle.
+  kLogout,  // Ends a handle. From the node, `number` is a LogoutReason.
+  kPing,    // From the router. The node sends it back.
+  kDrain,   // The node is stopping, and closes each stream once it has answered its requests.
+};
+
+enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };
+
+struct StreamBinding {
+  [[nodiscard]] uint64_t encode() const { return uint64_t{handle} << 1 | (protocol == Protocol::kResp3 ? 1 : 0); }
+  static StreamBinding decode(uint64_t number) {
+    return {static_cast<LoginHandle>(number >> 1), (number & 1) != 0 ? Protocol::kResp3 : Protocol::kResp2};
+  }
+
+  LoginHandle handle = kAnonymousHandle;
+  Protocol protocol = Protocol::kResp2;
+};
+
+// The window with which a stream starts, in each direction.
+inline constexpr size_t kInitialWindowBytes = 64 * kKiB;
+inline constexpr size_t kMaxWindowBytes = 4 * kMiB;
+// Senders divide more data into several frames, between which those of other streams can pass.
+inline constexpr size_t kMaxFrameBytes = 32 * kKiB;
+
+struct Frame {
+  FrameType type = FrameType::kData;
+  uint32_t id = 0;
+  uint64_t number = 0;
+  std::string_view bytes{};
+};
+
+// `frame.bytes` has at most kMaxFrameBytes.
+void append_frame(std::string& output, const Frame& frame);
+
+// Divides received bytes into frames. It copies only a frame that spans several calls of set_input().
+class FrameReader {
+ public:
+  // `bytes` stays valid until read_frame() has returned nothing. Invalidates the earlier frames.
+  void set_input(std::string_view bytes) { input_ = bytes; }
+  // Returns nothing at the end of the input, and once is_malformed().
+  std::optional<Frame> read_frame();
+  [[nodiscard]] bool is_malformed() const { return is_malformed_; }
+
+ private:
+  // The size of the frame that starts with `bytes`, or that of a header if `bytes` is shorter or invalid.
+  size_t measure_frame(std::string_view bytes);
+
+  std::string_view input_;
+  std::string incomplete_frame_;
+  std::string completed_frame_;
+  bool is_malformed_ = false;
+};
+
+// The receiver's account of one stream's window. The window doubles while the stream transfers much.
+class ReceiveWindow {
+ public:
+  // Returns false if the sender has exceeded the window.
+  [[nodiscard]] bool try_receive_bytes(size_t byte_count) {
+    if (byte_count > credit_bytes_) return false;
+    credit_bytes_ -= byte_count;
+    return true;
+  }
+  // The number for a kWindow frame, or 0 if none is due. `held_bytes` are received, but not consumed yet.
+  size_t take_increment(size_t held_bytes, size_t max_window_bytes);
+  // The stream passes to another client.
+  void restart_growth() { window_bytes_ = kInitialWindowBytes / 2; }
+
+ private:
+  size_t credit_bytes_ = kInitialWindowBytes;
+  size_t window_bytes_ = kInitialWindowBytes / 2;  // The next increment doubles it.
+};
+
+}  // namespace fstore
