@@ -1,0 +1,185 @@
+"""How the systems that fstore is compared with are loaded, started and tuned. See docs/benchmarking.md."""
+
+import os
+import re
+import shutil
+import signal
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from bench.machine import MeasurementError, Server, find_program, pin_threads, run_command
+from bench.settings import Options, Settings
+from bench.systems import System
+from harness.client import Client
+from harness.cluster import format_options
+from harness.ports import LOOPBACK
+
+
+def fetch_info(server: Server) -> dict[str, str]:
+    with Client(server.port) as client:
+        return dict(re.findall(r"^(\w+):(.*)\r$", client.call("INFO").decode(), re.MULTILINE))
+
+
+class Kvrocks(System):
+    """One node takes the reads and the writes, since a replica would apply the same writes to its own RocksDB."""
+
+    server: Server
+    has_shop_reads = False
+    has_buffered_reads = True  # Kvrocks 2.14 does not expose RocksDB's use_direct_reads.
+    stop_signal = signal.SIGTERM  # It then flushes its memtables.
+
+    def _get_server_options(self) -> Options:
+        is_json = self.settings.value_format == "json"
+        options: Options = {
+            "workers": 32,  # A read blocks its worker, so this is the device's queue depth.
+            "rocksdb.block_cache_size": self.settings.memory_mib,
+            "rocksdb.block_cache_type": "hcc",
+            "rocksdb.block_size": 4096,
+            "rocksdb.compression": "lz4" if is_json else "no",
+            "rocksdb.cache_index_and_filter_blocks": "no",
+            "rocksdb.partition_filters": "no",
+            "rocksdb.max_open_files": -1,
+            "rocksdb.write_options.disable_wal": "yes",
+            "slowlog-log-slower-than": -1,
+        }
+        return options | dict(self.settings.kvrocks_option)
+
+    def _start_server(self, cpus: Sequence[int]) -> None:
+        port = self.cluster.reserve_ports()
+        options: Options = {"bind": LOOPBACK, "port": port, "dir": self.files_directory, "log-dir": "stdout"}
+        arguments = [find_program("kvrocks"), *format_options(options | self._get_server_options())]
+        self.server = Server(self.start_process("server", arguments, cpus), port)
+        self.server.process.wait_until(lambda: fetch_info(self.server))
+
+    def load_data(self) -> None:
+        self._start_server(self.settings.cpus.all_cpus)
+        self.run_loader(self.get_target_options())
+        # After a full compaction, a get reads at most one block.
+        with Client(self.server.port) as client:
+            if (reply := client.call("COMPACT")) != "OK":
+                raise MeasurementError(f"Kvrocks answered COMPACT with {reply!r}")
+        time.sleep(1)
+        self.server.process.wait_until(lambda: fetch_info(self.server)["is_compacting"] == "no")
+
+    def start_servers(self) -> None:
+        self._start_server(self.settings.cpus.followers[0])
+        self.followers = [self.server]
+
+    def get_target_options(self) -> Options:
+        return {"peer": "kvrocks", "primary": self.server.address, "followers": self.server.address}
+
+
+class ReplicatedPeer(System):
+    """A primary and its replicas, with all rows in memory. The replicas run during the load, which fills their caches."""
+
+    primary: Server
+    followers: list[Server]
+    has_shop_reads = False
+
+    def load_data(self) -> None:
+        """Nothing outlasts the servers, so start_servers() loads the rows."""
+
+    def get_target_options(self) -> Options:
+        return {"peer": self.name, "primary": self.primary.address, "followers": self.get_follower_addresses()}
+
+
+class Valkey(ReplicatedPeer):
+    def _start_server(self, role: str, options: Sequence[object], cpus: Sequence[int]) -> Server:
+        port = self.cluster.reserve_ports()
+        arguments = [
+            *(find_program("valkey-server"), "--bind", LOOPBACK, "--port", port, "--dbfilename", f"{role}.rdb"),
+            *("--save", "", "--appendonly", "no", "--repl-diskless-sync-delay", 0),
+            *("--client-output-buffer-limit", "replica 0 0 0", *options),
+        ]
+        return Server(self.start_process(role, arguments, cpus, cwd=self.files_directory), port).wait_for_listener()
+
+    def start_servers(self) -> None:
+        self.primary = self._start_server("primary", [], self.settings.cpus.others)
+        source = ["--replicaof", LOOPBACK, self.primary.port]
+        self.followers = [
+            self._start_server(f"replica-{index}", [*source, "--io-threads", len(cpus)], cpus)
+            for index, cpus in enumerate(self.settings.cpus.followers)
+        ]
+        self._wait_for_replicas()
+        self.run_loader(self.get_target_options())
+        self._wait_for_replicas()
+
+    def _wait_for_replicas(self) -> None:
+        offset = int(fetch_info(self.primary)["master_repl_offset"])
+
+        def has_all_writes(info: dict[str, str]) -> bool:
+            return info["master_link_status"] == "up" and int(info["slave_repl_offset"]) >= offset
+
+        self.primary.process.wait_until(lambda: all(map(has_all_writes, map(fetch_info, self.followers))))
+
+    def pin_workers(self) -> None:
+        for replica, cpus in zip(self.followers, self.settings.cpus.followers, strict=True):
+            names = Path(f"/proc/{replica.popen.pid}/task").glob("*/comm")
+            io_thread_ids = sorted(int(name.parent.name) for name in names if name.read_text().startswith("io_thd"))
+            pin_threads([replica.popen.pid, *io_thread_ids], cpus)
+
+
+class Postgresql(ReplicatedPeer):
+    stop_signal = signal.SIGQUIT  # The postmaster then ends its children.
+    SESSIONS_PER_CORE = 2
+
+    @staticmethod
+    def _get_user_options() -> dict[str, Any]:
+        """PostgreSQL refuses to run as root."""
+        return {"user": "nobody", "group": "nogroup", "extra_groups": []} if os.geteuid() == 0 else {}
+
+    def _run_tool(self, name: str, *arguments: object) -> str:
+        tool = find_program(name)
+        return run_command(tool, "-U", "postgres", *arguments, cwd=self.files_directory, **self._get_user_options())
+
+    def _run_query(self, server: Server, query: str) -> str:
+        return self._run_tool("psql", "-XAt", "-h", LOOPBACK, "-p", server.port, "-c", query)
+
+    def _start_server(self, role: str, cpus: Sequence[int]) -> Server:
+        port = self.cluster.reserve_ports()
+        arguments = [find_program("postgres"), "-D", role, "-p", port]
+        server = Server(
+            self.start_process(role, arguments, cpus, cwd=self.files_directory, **self._get_user_options()), port
+        )
+        server.process.wait_until(lambda: self._run_query(server, "SELECT 1"))
+        return server
+
+    def start_servers(self) -> None:
+        shutil.rmtree(self.files_directory)
+        self.files_directory.mkdir()
+        if user := self._get_user_options().get("user"):
+            shutil.chown(self.files_directory, user)
+        self._run_tool("initdb", "-D", "primary", "--auth=trust", "--locale=C", "--no-sync")
+        with (self.files_directory / "primary/postgresql.conf").open("a") as configuration:
+            configuration.write(Path(__file__).with_name("postgresql.conf").read_text())
+            configuration.write(f"shared_buffers = {self.settings.data_mib * 3 // 2 + 1024}MB\n")
+        self.primary = self._start_server("primary", self.settings.cpus.others)
+        self.followers = []
+        for index, cpus in enumerate(self.settings.cpus.followers):
+            source = ["-h", LOOPBACK, "-p", self.primary.port, "--checkpoint=fast", "--create-slot", f"--slot=s{index}"]
+            self._run_tool("pg_basebackup", *source, "-D", f"replica-{index}", "--write-recovery-conf", "--no-sync")
+            self.followers.append(self._start_server(f"replica-{index}", cpus))
+        self.run_loader(self.get_target_options())
+        position = self._run_query(self.primary, "SELECT pg_current_wal_flush_lsn()")
+        query = f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '{position}'"
+        self.primary.process.wait_until(lambda: int(self._run_query(self.primary, query)) == len(self.followers))
+
+    def get_target_options(self) -> Options:
+        # The read timeout exceeds the queueing delay of an overloaded open loop.
+        session_count = self.SESSIONS_PER_CORE * len(self.settings.cpus.followers[0])
+        return super().get_target_options() | {"sessions": session_count, "read-timeout": "30s"}
+
+    def pin_workers(self) -> None:
+        for replica, cpus in zip(self.followers, self.settings.cpus.followers, strict=True):
+            postmaster_id, backend_ids = replica.popen.pid, []
+            for process_id in Path(f"/proc/{postmaster_id}/task/{postmaster_id}/children").read_text().split():
+                with suppress(FileNotFoundError, ProcessLookupError):
+                    if LOOPBACK in Path(f"/proc/{process_id}/cmdline").read_text():  # It has the client's address.
+                        backend_ids.append(int(process_id))
+            pin_threads(sorted(backend_ids), cpus)
+
+
+PEERS: dict[str, Callable[[str, Settings], System]] = {"kvrocks": Kvrocks, "valkey": Valkey, "postgresql": Postgresql}

@@ -1,0 +1,61 @@
+#!/usr/bin/python3
+"""Starts a cluster, runs a named scenario on it and prints the figures. See docs/benchmarking.md."""
+
+import argparse
+import resource
+import signal
+import sys
+from pathlib import Path
+
+sys.path[0] = str(Path(__file__).resolve().parents[1])
+
+from bench.fleet.command import add_fleet_commands, run_fleet_command
+from bench.machine import MeasurementError
+from bench.runner import run_scenario
+from bench.scenarios import backup, capacity, overload, peak, restart, router, shop, soak
+from bench.settings import Settings, add_common_options, complete_settings
+
+SCENARIOS = {
+    "ssd": shop.SSD,
+    "cached": shop.CACHED,
+    "peers": shop.PEERS,
+    "steady": shop.STEADY,
+    "peak": peak.PEAK,
+    "contended-row": peak.CONTENDED_ROW,
+    "capacity": capacity.CAPACITY,
+    "restart": restart.RESTART,
+    "overload": overload.OVERLOAD,
+    "backup": backup.BACKUP,
+    "router-cost": router.COST,
+    "router-faults": router.FAULTS,
+    "router-failover": router.FAILOVER,
+    "router-overload": router.OVERLOAD,
+    "soak": soak.SOAK,
+}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("bench/run.py", description=__doc__)
+    commands = parser.add_subparsers(dest="name", required=True, metavar="SCENARIO")
+    for name, scenario in SCENARIOS.items():
+        command = commands.add_parser(name, help=scenario.purpose, description=scenario.purpose)
+        add_common_options(command)
+        scenario.add_options(command)
+        command.set_defaults(**scenario.defaults)
+    add_fleet_commands(commands.add_parser("fleet", help="many followers through faults, on one machine or several"))
+    settings = parser.parse_args(namespace=Settings())
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    try:
+        if settings.name == "fleet":
+            return 0 if run_fleet_command(parser, settings) else 1
+        complete_settings(parser, settings)
+        return 0 if run_scenario(SCENARIOS[settings.name], settings) else 1
+    except (MeasurementError, OSError) as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    sys.exit(main())
