@@ -75,7 +75,7 @@ class MeasuredCluster(Cluster):
         router = spawn_router(
             self, [node.address for node in self.nodes], **{"threads": False} | self._router_options | options
         )
-        self.wait_for_info(router, has_primary=1, healthy_nodes=len(self.nodes))
+        self.wait_for_info(router, ready=1)
         return router
 
     def reserve_ports(self, port_count: int = 1) -> int:

@@ -73,7 +73,7 @@ class Kvrocks(System):
 
 
 class ReplicatedPeer(System):
-    """A primary and its replicas, with all rows in memory. The replicas run during the load, which fills their caches."""
+    """A primary and its replicas, with all rows in memory. The load fills the replicas' caches."""
 
     primary: Server
     followers: list[Server]

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Starts a cluster, runs a named scenario on it and prints the figures. See docs/benchmarking.md."""
 
+# ruff: noqa: E402
 import argparse
 import resource
 import signal
@@ -12,7 +13,7 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from bench.fleet.command import add_fleet_commands, run_fleet_command
 from bench.machine import MeasurementError
 from bench.runner import run_scenario
-from bench.scenarios import backup, capacity, overload, peak, restart, router, shop, soak
+from bench.scenarios import backup, capacity, failover, overload, peak, restart, router, shop, soak
 from bench.settings import Settings, add_common_options, complete_settings
 
 SCENARIOS = {
@@ -24,6 +25,7 @@ SCENARIOS = {
     "contended-row": peak.CONTENDED_ROW,
     "capacity": capacity.CAPACITY,
     "restart": restart.RESTART,
+    "failover": failover.FAILOVER,
     "overload": overload.OVERLOAD,
     "backup": backup.BACKUP,
     "router-cost": router.COST,

@@ -177,7 +177,7 @@ class Fstore(System):
     def spawn_follower(self, index: int, has_disk_cache: bool) -> Node:
         settings, cpus = self.settings, self.settings.cpus.followers[index]
         options: Options = {"memory-cache": f"{settings.memory_mib}MiB"}
-        options["promotable"] = index == 0 and getattr(settings, "promotable", False)
+        options["promotable"] = index < getattr(settings, "promotable_count", 0)
         if has_disk_cache:
             options |= {"cache-dir": self.get_cache_directory(index), "disk-cache": f"{settings.disk_mib}MiB"}
         if settings.pinned:

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Builds, runs the shop workload on a local cluster sized to this machine, and prints the result.
-# Usage: scripts/run.sh [--ssd [options of bench/ssd.py compare]]    The data is 12 times the follower's memory.
+# Usage: scripts/run.sh [--ssd [options of bench/run.py ssd]]    The data is 12 times the follower's memory.
 #        scripts/run.sh --cached [options of fstore bench]           Every follower has the data in memory.
 # Options of fstore bench, or FSTORE_FOLLOWERS, imply --cached.
-# Environment: FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), TMPDIR; see also bench/run_cached.sh.
+# Environment: FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), TMPDIR, FSTORE_FOLLOWERS, FSTORE_PIN (1).
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -11,20 +11,41 @@ readonly FULL_CORE_COUNT=8 FULL_READ_RATE=40000 FULL_WRITE_RATE=10000 DATA_TO_ME
 readonly MIN_DATA_MIB=1536 SMALL_DATA_MIB=3072 FULL_DATA_MIB=6144
 # The store, the follower's disk cache and the null server's file, per MiB of rows; and the retained garbage.
 readonly DISK_MIB_PER_DATA_MIB=4 GARBAGE_MIB=3072
+readonly MAX_FOLLOWER_COUNT=8 CORES_PER_FOLLOWER=4 FULL_CACHED_DATA_MIB=2048
+
+scripts/build.sh
+install_packages run
+
+core_count=$(nproc)
+# Without a history, the size of the store is bounded.
+options=(--rounds 1 --no-history --base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}")
+
+# Each node caches all the data, which takes twice the size of the rows. A quarter of the memory stays free.
+run_cached_workload() {
+  local usable_mib=$(($(get_memory_mib) * 3 / 4)) follower_count=$((core_count / CORES_PER_FOLLOWER)) data_mib word
+  ((follower_count <= MAX_FOLLOWER_COUNT)) || follower_count=$MAX_FOLLOWER_COUNT
+  while ((follower_count > 1 && (follower_count + 1) * 2 * FULL_CACHED_DATA_MIB > usable_mib)); do ((follower_count--)); done
+  follower_count=${FSTORE_FOLLOWERS:-$((follower_count < 1 ? 1 : follower_count))}
+  [[ $follower_count =~ ^[1-9][0-9]*$ ]] || exit_with_error "FSTORE_FOLLOWERS='$follower_count' is not a positive integer"
+  data_mib=$((usable_mib / (follower_count + 1) / 2))
+  ((data_mib <= FULL_CACHED_DATA_MIB)) || data_mib=$FULL_CACHED_DATA_MIB
+  [[ ${FSTORE_PIN:-1} == 1 ]] && ((core_count >= FULL_CORE_COUNT)) || options+=(--no-pinned)
+  for word in "$@"; do
+    if [[ $word == --* ]]; then options+=(--bench-option "${word#--}"); else options[-1]+="=$word"; fi
+  done
+  print_step "Running the shop workload from memory on $follower_count follower(s); the full workload has $MAX_FOLLOWER_COUNT"
+  exec bench/run.py cached --systems fstore --seconds 60 --followers "$follower_count" --data-mib "$data_mib" "${options[@]}"
+}
 
 if [[ ${1:-} == --ssd ]]; then
   shift
 elif (($# > 0)) || [[ -n ${FSTORE_FOLLOWERS:-} ]]; then
   [[ ${1:-} != --cached ]] || shift
-  exec bench/run_cached.sh "$@"
+  run_cached_workload "$@"
 fi
-
-scripts/build.sh
-install_packages run
 
 # Unlike /tmp, /var/tmp is rarely a tmpfs.
 directory=${TMPDIR:-/var/tmp}
-core_count=$(nproc)
 free_disk_mib=$(df --output=avail --block-size=1M "$directory" | tail -n 1)
 data_mib=$((core_count < FULL_CORE_COUNT ? SMALL_DATA_MIB : FULL_DATA_MIB))
 # The follower gets at most an eighth of the memory.
@@ -35,9 +56,7 @@ done
   exit_with_error "the SSD workload needs $((MIN_DATA_MIB * DISK_MIB_PER_DATA_MIB + GARBAGE_MIB)) MiB in $directory," \
     "which has $((free_disk_mib)), and 1 GiB of memory; set TMPDIR, or pass --cached"
 
-options=(--systems null fstore --phases shop saturated --value-formats json --rounds 1 --seconds 30)
-options+=(--data-mib "$data_mib" --directory "$directory")
-options+=(--base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}")
+options+=(--phases shop saturated --data-mib "$data_mib" --directory "$directory")
 if ((core_count < FULL_CORE_COUNT)); then
   # The follower has at most half of the cores, and shares the machine with the primary, the store and the generator.
   read_rate=$((FULL_READ_RATE * core_count / FULL_CORE_COUNT / 2))
@@ -51,4 +70,4 @@ fi
   echo "$data_mib MiB of rows take up to $((data_mib * DISK_MIB_PER_DATA_MIB + GARBAGE_MIB)) MiB in $directory, which has" \
     "$((free_disk_mib)) MiB free. They are deleted afterwards." >&2
 print_step "Running the SSD workload on one follower, and on a null server that shows the device's limit"
-exec bench/ssd.py compare "${options[@]}" "$@"
+exec bench/run.py ssd "${options[@]}" "$@"

@@ -203,7 +203,7 @@ FAILOVER = Scenario(
     "under load, the primary is killed or paused, and then takes its role back",
     measure_failover,
     ["slowest_write_ms", "failed_writes", "failed_reads", "worst_second_p99_ms"],
-    DEFAULTS | {"seconds": 5, "promotable": True},
+    DEFAULTS | {"seconds": 5, "promotable_count": 1},
 )
 OVERLOAD = Scenario(
     "three times the capacity of two small followers",

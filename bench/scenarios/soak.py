@@ -9,7 +9,7 @@ from collections import defaultdict
 from bench.machine import MeasurementError
 from bench.scenario import Phases, Scenario
 from bench.settings import MIB
-from bench.systems import Fstore, System, require_fstore
+from bench.systems import SHORT_RETENTION_S, Fstore, System, require_fstore
 from bench.workload import describe_checks, describe_requests, run_generator
 from harness.ports import format_address
 

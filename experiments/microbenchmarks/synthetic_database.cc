@@ -1,4 +1,4 @@
-// Writes the root, the full catalog and the disk cache of a large database, for bench/disk_index.py. Only pack 1 has
+// Writes the root, the full catalog and the disk cache of a large database, to measure its index. Only pack 1 has
 // content: a leaf that every table shares. The rest of the data file is sparse.
 #include <CLI/CLI.hpp>
 #include <fstream>

@@ -103,7 +103,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--minutes", minute_count)->check(CLI::PositiveNumber);
   app.add_option("--zipf", options.zipf_exponent);
   app.add_option("--hot-set-seconds", hot_set_period_s);
-  app.add_option("--retention-seconds", retention_s, "The default is that of bench/ssd.py");
+  app.add_option("--retention-seconds", retention_s, "The default is that of bench/run.py --no-history");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   options.merchant_count /= divisor;

@@ -1,4 +1,4 @@
-"""bench/fleet.py, on tiny data. No test asserts a latency."""
+"""The fleet scenario of bench/run.py, on tiny data. No test asserts a latency."""
 
 import json
 
@@ -9,7 +9,7 @@ def run_scenario(cluster, pytestconfig, scenario, *options):
     """Returns the metrics by phase."""
     data_directory, output_directory = cluster.directory / "data", cluster.directory / "output"
     result = run_program(
-        *(pytestconfig.rootpath / "bench/fleet.py", "local", scenario, "--fstore", cluster.binary),
+        *(pytestconfig.rootpath / "bench/run.py", "fleet", "local", scenario, "--fstore", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
         *("--base-port", cluster.reserve_ports(14), "--latency-profile", "none", "--followers", 3),
         *("--data-mib", 16, "--memory-mib", 64, "--disk-mib", 128, "--added-followers", 1),
@@ -35,7 +35,7 @@ def test_faults_fail_no_read_on_the_other_followers(cluster, pytestconfig):
     # A machine that stops early must not look like one without failures.
     path = cluster.directory / "output/machine-2.jsonl"
     path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
-    result = run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", path.parent)
+    result = run_program(pytestconfig.rootpath / "bench/run.py", "fleet", "summarize", path.parent)
     assert (result.returncode, "the records of machine 2 are incomplete" in result.stdout) == (1, True)
 
 
@@ -68,7 +68,7 @@ def test_follower_is_a_target_until_its_late_restart_serves(cluster, pytestconfi
             counts = {"count": 100, "failed": failed, "p99_ms": 1, "outcomes": {outcome: failed}}
             records.append({"kind": "reads", "follower": follower, "second": second, "start": second + 0.1, **counts})
     (cluster.directory / "machine-0.jsonl").write_text("".join(f"{json.dumps(record)}\n" for record in records))
-    run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", cluster.directory)
+    run_program(pytestconfig.rootpath / "bench/run.py", "fleet", "summarize", cluster.directory)
     kill, pause = json.loads((cluster.directory / "summary.json").read_text())["phases"]
     assert (kill["started_failed_after_listening"], pause["others_failed"]) == (244, 7)
 

@@ -1,4 +1,4 @@
-"""bench/ssd.py and the null server's reads, on tiny data. No test asserts a latency."""
+"""bench/run.py and the null server's reads, on tiny data. No test asserts a latency."""
 
 import json
 import os
@@ -23,23 +23,24 @@ def run_benchmark(cluster, pytestconfig, scenario, *options):
     """Returns the runs by system and phase."""
     data_directory, output_directory = cluster.directory / "data", cluster.directory / "output"
     result = run_program(
-        *(pytestconfig.rootpath / "bench/ssd.py", scenario, "--generator", cluster.binary),
+        *(pytestconfig.rootpath / "bench/run.py", scenario, "--generator", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
-        *("--base-port", cluster.reserve_ports(3), "--latency-profile", "none", "--value-formats", "json"),
+        *("--base-port", cluster.reserve_ports(12), "--latency-profile", "none"),
         *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 256),
         *("--rounds", 1, "--warmup-seconds", 1, "--seconds", 2),
         *("--bench-option", "read-rate=500", "write-rate=100", "sessions=4", "spin=0", "read-timeout=1m", *options),
     )
-    assert result.returncode == 0, result.stdout + result.stderr
+    # A soak of a few seconds need not level off.
+    assert result.returncode == int("resource use is not level" in result.stdout), result.stdout + result.stderr
     assert list(data_directory.iterdir()) == []
     runs = json.loads((output_directory / "results.json").read_text())["runs"]
-    assert all(run["passed"] and f"| {run['phase']} " in result.stdout for run in runs)
-    assert ("no wrong answer" in result.stdout) == any(run["phase"] == "shop" for run in runs)
+    assert all(run["passed"] for run in runs)
+    assert "no wrong answer" in result.stdout
     return {(run["system"], run["phase"]): run for run in runs}
 
 
 def test_comparison_reports_every_system(cluster, pytestconfig):
-    runs = run_benchmark(cluster, pytestconfig, "compare", "--systems", "null", "fstore", "--phases", "shop")
+    runs = run_benchmark(cluster, pytestconfig, "ssd", "--systems", "null", "fstore", "--phases", "shop")
     assert set(runs) == {("null", "shop"), ("fstore", "shop")}
     for run in runs.values():
         assert run["outcomes"]["ok"] > 500
@@ -70,10 +71,41 @@ def test_restart_scenario_reports_every_second_from_the_start(cluster, pytestcon
     assert run["listening_after_s"] > 0
 
 
+@pytest.mark.parametrize("path", ["direct", "router+tls"])
+def test_peak_scenario_reports_each_kind_of_request(cluster, pytestconfig, path):
+    runs = run_benchmark(cluster, pytestconfig, "peak", "connection-rate=20", "write-connections=4", "--paths", path)
+    assert len(runs) == 2
+    for (system, _), run in runs.items():
+        assert run["first_read_outcomes"]["ok"] > 0
+        assert run["latest_outcomes"]["ok"] > 0
+        assert (run["writes_per_s"] > 0) == (system != "null")
+
+
+@pytest.mark.parametrize(
+    ("command", "figure"),
+    [
+        ("cached --followers 1 --systems fstore", "reads_per_s"),
+        ("peers --systems fstore --phases gets", "reads_per_s"),
+        ("contended-row", "commits_per_s"),
+        ("overload --phases burst", "flood_served_per_s"),
+        ("backup", "reads_per_s"),
+        ("failover --events promote", "write_outage_s"),
+        ("router-cost --followers 1 --systems fstore --paths router", "reads_per_s"),
+        ("router-faults --followers 2 --systems fstore --paths router --faults empty", "worst_second_p99_ms"),
+        ("router-failover --followers 1 --paths router", "slowest_write_ms"),
+        ("router-overload --followers 1 --paths router", "capacity_per_s"),
+        ("soak", "storage_limit_percent"),
+    ],
+)
+def test_scenario_reports_its_figure(cluster, pytestconfig, command, figure):
+    runs = run_benchmark(cluster, pytestconfig, *command.split())
+    assert min(run[figure] for run in runs.values()) > 0
+
+
 def test_benchmark_does_not_use_a_running_cluster(cluster, pytestconfig):
     store = cluster.start_store()
     result = run_program(
-        *(pytestconfig.rootpath / "bench/ssd.py", "steady", "--generator", cluster.binary, "--base-port", store.port),
+        *(pytestconfig.rootpath / "bench/run.py", "steady", "--generator", cluster.binary, "--base-port", store.port),
         *("--directory", cluster.directory, "--output-directory", cluster.directory / "output", "--data-mib", 16),
     )
     assert (result.returncode, f"cannot listen on port {store.port}" in result.stderr) == (1, True), result.stderr

@@ -31,7 +31,6 @@ TEST_F(PackFileTest, RestartReadsNoPackFromTheStoreOrTheDisk) {
   EXPECT_EQ(disk_.get_counters().read_count, 0);
 }
 
-// bench/disk_index.py measures the time and the memory at full size.
 TEST_F(PackFileTest, StartTakesNoOperationForEachPack) {
   add_packs(4000);
   start_and_fill();
