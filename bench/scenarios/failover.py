@@ -87,9 +87,10 @@ def measure_event(nodes: list[Node], router: Node, event: str) -> dict[str, tupl
 
 
 def measure_failover(system: System) -> Phases:
-    fstore, router = require_fstore(system), system.proxy
-    if not isinstance(router, Node) or fstore.cluster.get_client_options():
+    fstore = require_fstore(system)
+    if not isinstance(system.proxy, Node) or fstore.cluster.get_client_options():
         raise MeasurementError("this scenario needs --paths router, without users or TLS")
+    router = system.proxy
     fstore.primary.connect().call("TABLE.CREATE", "probe")
     phases: dict[str, Metrics] = {}
 

@@ -73,6 +73,13 @@ CONTENDED_ROW = Scenario(
     "clients that all read one row and replace it with ROW.CAS",
     measure_contended_row,
     ["commits_per_s", "conflicts_per_s", "attempt_p50_ms", "attempt_p99_ms", "failed_writes"],
-    {"data_mib": 1, "merchants": 4, "memory_mib": 256, "cached": True, "warmup_seconds": 1},
+    {
+        "data_mib": 1,
+        "merchants": 4,
+        "memory_mib": 256,
+        "cached": True,
+        "warmup_seconds": 1,
+        "bench_option": list(NO_WRITES.items()),
+    },
     lambda parser: add_option(parser, "--clients", 16, "each repeats its read and ROW.CAS without a pause"),
 )
