@@ -83,7 +83,7 @@ class System(ABC):
         self.path_parts, self.proxy = path.split("+"), None
         marker = self.directory / "loaded"
         if not marker.exists():
-            print_progress(f"{self.name}: loading {self.settings.data_mib} MiB of {self.settings.value_format} rows")
+            print_progress(f"{self.name}: loading the rows")
             self.delete_data()
             self.files_directory.mkdir(parents=True)
             with self._open_cluster():

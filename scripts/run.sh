@@ -34,6 +34,7 @@ run_cached_workload() {
     if [[ $word == --* ]]; then options+=(--bench-option "${word#--}"); else options[-1]+="=$word"; fi
   done
   print_step "Running the shop workload from memory on $follower_count follower(s); the full workload has $MAX_FOLLOWER_COUNT"
+  unset FSTORE_FOLLOWERS # fstore bench would read it as --followers.
   exec bench/run.py cached --systems fstore --seconds 60 --followers "$follower_count" --data-mib "$data_mib" "${options[@]}"
 }
 

@@ -11,6 +11,7 @@ from harness.process import Process, run_program
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 8192
+SHORT_RETENTION = "retention=3s snapshot-timeout=1s"  # A purge waits for it on each node.
 
 
 @pytest.fixture(autouse=True)
@@ -88,7 +89,7 @@ def test_peak_scenario_reports_each_kind_of_request(cluster, pytestconfig, path)
         ("peers --systems fstore --phases gets", "reads_per_s"),
         ("contended-row", "commits_per_s"),
         ("overload --phases burst", "flood_served_per_s"),
-        ("backup", "reads_per_s"),
+        (f"backup --no-history --primary-option {SHORT_RETENTION} --follower-option {SHORT_RETENTION}", "reads_per_s"),
         ("failover --events promote", "write_outage_s"),
         ("router-cost --followers 1 --systems fstore --paths router", "reads_per_s"),
         ("router-faults --followers 2 --systems fstore --paths router --faults empty", "worst_second_p99_ms"),
