@@ -14,7 +14,16 @@ from typing import Any
 
 from audit.backup_checker import BEFORE_HISTORY, INTERRUPTED, WINDOW_S
 from audit.clients import FENCE_TABLE, GROUPS, Environment, Task, repeat_step
-from audit.history import ANY_NODE, CONNECTION_LOST, REJECTION_CODES, Operation, PastState, Recorder, Request
+from audit.history import (
+    ANY_NODE,
+    CONNECTION_LOST,
+    MIN_TERM_GAP,
+    REJECTION_CODES,
+    Operation,
+    PastState,
+    Recorder,
+    Request,
+)
 from audit.model import list_records
 from audit.tools import SHORT_LEASE_S, ToolResult, choose_interruption
 from audit.transfers import parse_position, read_records
@@ -30,7 +39,6 @@ RESTORED_GROUP = GROUPS[1]
 LONG_LEASE_S = 20  # It outlasts every fault.
 MAX_INTERRUPT_DELAY_S = 1.5
 MIN_COPY_GAP = 1 << 44
-MIN_TERM_GAP = 10_000  # Terms with writes begin more than 10 ms apart.
 FULL_DESTINATION_ERROR = re.compile(r" error .*PUT \S+/(backup|restored-\d+)/\S+: HTTP 507")
 
 

@@ -1,11 +1,12 @@
 """Checks a recorded history against the guarantees. Each check has a name, under which the verdict counts it."""
 
+import bisect
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
 from audit.backup_checker import check_backup_tools
-from audit.history import ANY_NODE, CONNECTION_LOST, REJECTION_CODES, Operation
+from audit.history import ANY_NODE, CONNECTION_LOST, MIN_TERM_GAP, REJECTION_CODES, Operation
 from audit.replay import check_results
 from audit.verdict import RunningMaximum, Verdict
 
@@ -49,7 +50,7 @@ class Checker:
             for each in operations
             if each.is_committed or each.request.kind == "import"
         )
-        self._positions = {each.position for each in operations if each.position is not None} | {0}
+        self._positions = sorted({each.position for each in operations if each.position is not None} | {0})
         self._node_positions, self._node_checkpoints = {}, {}
         for port in {each.node_port for each in operations}:
             replies = [each for each in operations if each.node_port == port]
@@ -92,6 +93,11 @@ class Checker:
             return operation.reply_time
         return min((end for _, end in self._history.faults if end > operation.reply_time), default=math.inf)
 
+    def _is_in_gap(self, position: int) -> bool:
+        """A gap precedes a write, so a later position was seen. Clients guess only the first position of a gap."""
+        index = bisect.bisect_left(self._positions, position)
+        return index < len(self._positions) and self._positions[index] - position >= MIN_TERM_GAP
+
     def _check_code(self, operation: Operation) -> None:
         request = operation.request
         router_codes = ["UNAVAILABLE", "INDETERMINATE"] if request.kind == "write" else ["UNAVAILABLE"]
@@ -108,7 +114,7 @@ class Checker:
             expected = "EXECABORT" if request.is_transaction else "ERR"
             self._verdict.record_check("limit", operation.code == expected, operation, expected)
         elif operation.code == "DIVERGED":  # Only for a guessed token, which is in the gap before a term.
-            self._verdict.record_check("error_code", request.options.get("AFTER", 0) not in self._positions, operation)
+            self._verdict.record_check("error_code", self._is_in_gap(request.options.get("AFTER") or 0), operation)
         elif operation.has_refused_command:
             self._verdict.record_check("error_code", operation.code == "EXECABORT", operation, "EXECABORT")
         else:

@@ -18,6 +18,7 @@ MAX_KEY_BYTES = 4096
 MAX_VALUE_BYTES = 16 << 20
 CONNECTION_LOST = "CONNECTION_LOST"
 ANY_NODE = 0  # The port of an operation whose client or tool selects the node itself.
+MIN_TERM_GAP = 10_000  # Terms with writes begin more than 10 ms apart.
 REJECTION_CODES = ("NOTABLE", "EXISTS", "CONFLICT")
 KIND_BY_COMMAND: dict[str, Kind] = {
     **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "ROW.COUNT", "TABLE.LIST", "SNAPSHOT.BEGIN", "EXPORT"], "read"),

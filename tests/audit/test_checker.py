@@ -177,3 +177,16 @@ def test_routed_read_below_another_connections_write_of_its_tenant_is_detected(t
     ]
     verdict = Checker(History(operations, router_ports={9})).check_history()
     assert list(verdict.violations) == ["tenant_order"] * is_violation
+
+
+@pytest.mark.parametrize(
+    ("token", "later_position", "is_violation"), [(2, 10**15, False), (1, 10**15, True), (2, 5, True), (2, 1, True)]
+)
+def test_diverged_outside_a_gap_is_detected(token, later_position, is_violation):
+    get = lambda **options: Request([("ROW.GET", TABLE, b"key")], options)  # noqa: E731
+    operations = [
+        Operation(get(), None, 1, "reader", 0, 1, "OK", 1),
+        Operation(get(AFTER=token), None, 1, "reader", 2, 3, "DIVERGED"),
+        Operation(get(), None, 1, "reader", 4, 5, "OK", later_position),
+    ]
+    assert list(Checker(History(operations)).check_history().violations) == ["error_code"] * is_violation

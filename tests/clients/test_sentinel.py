@@ -160,7 +160,7 @@ def test_cache_only_node_is_no_replica(cluster, nodes):
 
 
 def test_no_node_names_a_primary_during_a_long_store_outage(cluster, nodes):
-    primary, _ = nodes
+    primary, follower = nodes
     cluster.store.pause()
     for node in nodes:
         wait_until(lambda node=node: node.get_info()["staleness_ms"] > 8000, "the node is stale")
@@ -170,6 +170,7 @@ def test_no_node_names_a_primary_during_a_long_store_outage(cluster, nodes):
         assert not node.get_info()["primary_address"]
         assert "primary=unknown" in client.expect_error("READONLY", "TABLE.CREATE", "refused").text
         assert b"replica" in client.call("HELLO", 2)
+    assert redis.Sentinel([(LOOPBACK, follower.port)]).discover_slaves("fstore") == [(LOOPBACK, follower.port)]
     cluster.store.resume()
     for client in (node.connect() for node in nodes):
         wait_until(lambda client=client: client.call(*GET_ADDRESS) == [HOST, b"%d" % primary.port], "it is named")

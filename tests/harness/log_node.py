@@ -1,6 +1,5 @@
 """`fstore log-node`, and a client of its messages that shares no code with the server."""
 
-import ctypes
 import io
 import struct
 from enum import IntEnum
@@ -8,12 +7,9 @@ from typing import NamedTuple
 
 from harness.client import Client
 from harness.cluster import Cluster, Node, format_options
+from harness.envelope import append_checksum
 from harness.ports import format_address
 from harness.waiting import wait_until
-
-_XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-_XXH3.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
-_XXH3.restype = ctypes.c_uint64
 
 
 class MessageType(IntEnum):
@@ -55,8 +51,7 @@ class GenerationClient:
         self.client = client
 
     def send_message(self, message_type: MessageType, *fields: int | bytes) -> None:
-        envelope = b"FSTR\1" + bytes([message_type]) + b"".join(map(encode_field, fields))
-        envelope += struct.pack("<Q", _XXH3(envelope, len(envelope)))
+        envelope = append_checksum(b"FSTR\1" + bytes([message_type]) + b"".join(map(encode_field, fields)))
         self.client.socket.sendall(struct.pack("<I", len(envelope)) + envelope)
 
     def receive_payload(self) -> io.BytesIO:

@@ -1,11 +1,26 @@
 """Databases and nodes of earlier releases."""
 
+import re
 from pathlib import Path
 
 from harness.cluster import Cluster, Node
+from harness.envelope import CHECKSUM_BYTES, append_checksum
 from harness.process import Process
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+
+
+def replace_node_addresses(body: bytes) -> bytes:
+    """Nodes and tools connect to the addresses in the store. Those of a fixture may now belong to any process.
+
+    Each gets port 0, on which nothing can listen, and keeps its length. Consecutive addresses stay distinct.
+    """
+    content, count = re.subn(
+        rb"127\.0\.0\.1:([1-9][0-9]{3,4})",
+        lambda match: b"127.0.0.%d:%s" % (2 + int(match[1]) % 8, b"0" * len(match[1])),
+        body[:-CHECKSUM_BYTES],
+    )
+    return append_checksum(content) if count else body
 
 
 def upload_fixture(cluster: Cluster, name: str) -> None:
@@ -13,7 +28,7 @@ def upload_fixture(cluster: Cluster, name: str) -> None:
     objects_directory = FIXTURES_DIRECTORY / name / "objects"
     store = cluster.start_store()
     for path in filter(Path.is_file, objects_directory.rglob("*")):
-        store.put_object(path.relative_to(objects_directory).as_posix(), path.read_bytes())
+        store.put_object(path.relative_to(objects_directory).as_posix(), replace_node_addresses(path.read_bytes()))
 
 
 def start_released_primary(cluster: Cluster, released_binary: Path, **options: object) -> Node:

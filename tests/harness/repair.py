@@ -1,5 +1,6 @@
 """Faults of the root and its backups, and `fstore repair`."""
 
+import re
 from typing import Any
 
 from harness.cluster import Cluster, Node
@@ -8,6 +9,8 @@ from harness.waiting import wait_until
 
 REPAIR_NEEDED_STATUS = 3
 BACKUP_MARKER_SUFFIX = "0000000000000000.root"
+STORE_CHECK_KEY = re.compile(r"checkpoints/0{10}/\d{16}\.manifest")
+STORE_CHECK_BYTES = len("fstore store check 00")
 REFUSED_BACKUPS = {"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": ".root"}
 
 
@@ -33,7 +36,11 @@ def damage_object(cluster: Cluster, key: str) -> None:
 
 def list_database_objects(cluster: Cluster) -> dict[str, int]:
     """Omits the objects of store checks, whose PUTs and DELETEs can take effect after their node was killed."""
-    return {key: size for key, size in cluster.store.list_objects().items() if "/0000000000/" not in key}
+    return {
+        key: size
+        for key, size in cluster.store.list_objects().items()
+        if not (STORE_CHECK_KEY.fullmatch(key) and size == STORE_CHECK_BYTES)
+    }
 
 
 def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fstore repair") -> None:

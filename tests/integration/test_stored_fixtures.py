@@ -98,7 +98,7 @@ def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, 
 
 def test_stored_database_is_raised_to_the_newest_format_and_takes_a_history_and_a_purge(cluster, version):
     upload_fixture(cluster, version)
-    # The tools would connect to the addresses in these objects.
+    # The purge would wait for the disks of the nodes in these objects.
     for key in cluster.store.list_objects("nodes") | cluster.store.list_objects("backup-nodes"):
         cluster.store.delete_object(key)
     primary = cluster.start_primary(**SHORT_RETENTION)

@@ -83,6 +83,7 @@ void StoreAuditor::observe_change(const std::string& key, const SharedBytes& pre
   if (key == kRootKey && (!previous || *previous != *current)) return observe_root(*current);
   if (!is_immutable(key)) return;
   spdlog::debug("stored {}{}", key, is_seal(*current) ? " (seal)" : "");
+  if (!previous && key.starts_with(kChallengeKeyPrefix)) challenge_times_[key] = get_time();
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   if (name && name->term == 0) return;  // StoreChecker replaces its objects.
   if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
@@ -240,7 +241,9 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // The history of an idle database shrinks to its newest checkpoint. Idle cuts add only metadata to it.
     if (key == root_.history.held_pack_list_key || key == root_backup_key_ || key == kRootBackupMarkerKey) continue;
-    if (is_cutting && key.starts_with(kChallengeKeyPrefix)) continue;  // Each idle cut follows a takeover notice.
+    // Each idle cut follows a takeover notice.
+    const auto challenge = challenge_times_.find(key);
+    if (is_cutting && challenge != challenge_times_.end() && get_time() - challenge->second < max_age) continue;
     if (is_cutting && !parse_pack_key(key) && was_in_history(key, max_age)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);

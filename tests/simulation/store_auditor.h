@@ -81,6 +81,7 @@ class StoreAuditor {
   std::map<std::string, TimePoint> release_times_;
   std::map<std::string, TimePoint> history_release_times_;  // When the last history that needed it was replaced.
   std::string predecessor_address_;
+  std::map<std::string, TimePoint> challenge_times_;  // When each object under challenges/ was created.
   TimePoint last_checkpoint_time_;
   TimePoint last_write_checkpoint_time_;  // When the checkpoint's position last advanced.
 };

@@ -50,6 +50,12 @@ TEST_P(StoreAuditorTest, FindsObjectsOfIdleCutsThatAreNotDeleted) {
   EXPECT_FALSE(wait_for_no_garbage(/*is_predecessor_down=*/true));
 }
 
+TEST_P(StoreAuditorTest, FindsTakeoverNoticesThatAreNotDeleted) {
+  cluster_.find_primary()->get_store().add_fault_rule({StoreOperation::kDelete, std::string(kChallengeKeyPrefix)});
+  cluster_.get_scheduler().run_for(3 * kRetention);
+  EXPECT_FALSE(wait_for_no_garbage(/*is_predecessor_down=*/true));
+}
+
 INSTANTIATE_TEST_SUITE_P(HistoryWindows, StoreAuditorTest, testing::Values(0, 4));
 
 }  // namespace

@@ -196,8 +196,8 @@ Task<Status> LogListing::read_in_flight_count(ObjectStore& store, uint64_t datab
     }
     if (read_count == kMaxCorruptReadCount) {
       co_return make_error(segment.error().code,
-                           "object '{}': {}; it would show whether the missing '{}' was committed; put it back, or "
-                           "delete it to decide without it",
+                           "object '{}': {}; it would show whether the missing '{}' was committed; put it back, "
+                           "delete it to decide without it, or run fstore repair",
                            get_log_key(last_slot), segment.error().message, get_log_key(free_slot));
     }
   }

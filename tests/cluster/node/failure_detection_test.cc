@@ -32,6 +32,16 @@ TEST_F(FailureDetectionTest, WritesResumeWithinTwoSecondsOfPause) {
   EXPECT_LT(to_milliseconds(get_time() - start_time), 2000);
 }
 
+TEST_F(FailureDetectionTest, EveryNodeNamesThePrimaryDuringShortStoreOutage) {
+  run_for(1s);
+  for (const size_t index : {0, 1, 2}) get_store(index).add_fault_rule({});
+  run_for(7s);
+  for (const size_t index : {0, 1, 2}) {
+    const Response response = run_command(index, {"SENTINEL", "GET-MASTER-ADDR-BY-NAME", "fstore"});
+    EXPECT_THAT(response.value.to_string(), testing::HasSubstr("node0")) << index;
+  }
+}
+
 TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
   for (const size_t index : {0, 1, 2}) get_store(index).set_latency(6s);
   run_for(30s);
