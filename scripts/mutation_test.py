@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from simulate import REPOSITORY, build_simulator, create_argument_parser, run_seeds
+from simulate import REPOSITORY, Report, build_simulator, create_argument_parser, run_seeds
 
 
 class Edit(NamedTuple):
@@ -45,6 +45,53 @@ MUTATIONS: dict[str, list[Edit]] = {
     "stored-position-gaps": [Edit("storage/format/catalog.cc", "position_gaps.add_gap(gap)", "std::ignore = gap")],
     "deletion-after-fatal-error": [
         Edit("cluster/checkpoint/garbage_collector.cc", "if (errors_.get_fatal_error().is_ready()) co_return;", "")
+    ],
+    "object-checksum": [Edit("storage/format/coding.cc", "actual != expected", "actual == ~expected")],
+    "page-checksum": [Edit("storage/format/page.cc", "actual != reference.key.checksum", "actual == 0")],
+    # A segment that has taken the slot of a lost seal commits.
+    "term-check-after-segment": [
+        Edit(
+            "cluster/store_log/store_appender.cc",
+            "on_upload_(get_current_time() - start_time);",
+            "co_return start_time != kNoDeadline;",
+        )
+    ],
+    "seal-implied-by-next-term": [
+        Edit("storage/log/log_slots.cc", "if (*content == SlotContent::kEmpty) co", "if (slot.term > 0) co")
+    ],
+    "lost-tail": [
+        Edit("cluster/store_log/tail_recovery.cc", "queries_ = tasks_.spawn(query_all", "std::ignore = (query_all")
+    ],
+    "hole-in-log": [
+        Edit(
+            "storage/log/log_slots.cc",
+            "return other.sequence > slot.sequence + in_flight_count;",
+            "return in_flight_count == UINT64_MAX / 2;",
+        )
+    ],
+    "outdated-root": [
+        Edit(
+            "storage/metadata/root_check.cc",
+            "if (root.is_duplicate_at(store.get_location())) co",
+            "if (root.term > 0) co",
+        )
+    ],
+    "root-succession": [
+        Edit("storage/metadata/root_tracker.cc", "if (!current) return {};", "if (known.term > 0) return {};")
+    ],
+    "deletion-expiry": [
+        Edit(
+            "cluster/checkpoint/garbage_collector.cc",
+            "{key, get_deletion_expiry_time()}",
+            "{key, get_current_time() + 1h}",
+        )
+    ],
+    "repair-keeps-log": [
+        Edit(
+            "admin/repair/surviving_log.cc",
+            "if (found == entries_.end()) break;",
+            "if (found == entries_.end() || !prefix.segment_slots.empty()) break;",
+        )
     ],
     "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
     "cached-row-checkpoint": [Edit("cache/memory/page_cache.cc", " && row.get_checkpoint_id() <= checkpoint_id", "")],
@@ -271,12 +318,17 @@ def apply_edits(source_directory: Path, edits: list[Edit]) -> Iterator[None]:
         path.write_text(text)
 
 
-def find_survivors_of_simulation(copy: Path, names: list[str], seeds: range, job_count: int) -> Iterator[str]:
-    if names and (failures := run_seeds(build_simulator(copy, copy / "build", job_count), seeds, job_count).failures):
+def find_survivors_of_simulation(
+    copy: Path, names: list[str], seeds: range, job_count: int, scenario: str
+) -> Iterator[str]:
+    def run_copy() -> Report:
+        return run_seeds(build_simulator(copy, copy / "build", job_count), seeds, job_count, scenario)
+
+    if names and (failures := run_copy().failures):
         sys.exit(f"seed {failures[0].seed} fails without a mutation")
     for name in names:
         with apply_edits(copy, MUTATIONS[name]):
-            report = run_seeds(build_simulator(copy, copy / "build", job_count), seeds, job_count)
+            report = run_copy()
         checks = Counter(failure.check for failure in report.failures)
         summary = ", ".join(f"{check} {count}" for check, count in checks.most_common())
         print(f"{name}: {len(report.failures)} of {len(seeds)} seeds fail ({summary})", flush=True)
@@ -315,7 +367,7 @@ def main() -> int:
         shutil.copytree(REPOSITORY, copy, ignore=shutil.ignore_patterns("build", ".git"))
         surviving_mutations = [
             *find_survivors_of_simulation(
-                copy, [name for name in names if name in MUTATIONS], seeds, options.job_count
+                copy, [name for name in names if name in MUTATIONS], seeds, options.job_count, options.scenario
             ),
             *find_survivors_of_router_tests(
                 copy, [name for name in names if name in ROUTER_MUTATIONS], options.job_count

@@ -43,12 +43,12 @@ def build_simulator(
     return build_directory / "bin" / target
 
 
-def run_batch(simulator: Path, seeds: range) -> Report:
+def run_batch(simulator: Path, seeds: range, scenario: str) -> Report:
     """A seed that crashes the process is a failure, and a new process continues after it."""
     report = Report()
     next_seed = seeds.start
     while next_seed < seeds.stop:
-        command = [str(simulator), str(next_seed), "--seed-count", str(seeds.stop - next_seed)]
+        command = [str(simulator), str(next_seed), "--seed-count", str(seeds.stop - next_seed), "--scenario", scenario]
         process = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
         # A failure's message may contain a binary argument with line breaks.
         for line in re.findall(r"^(?:seed|branch) \d+ .*", process.stdout, re.MULTILINE):
@@ -67,11 +67,11 @@ def run_batch(simulator: Path, seeds: range) -> Report:
     return report
 
 
-def run_seeds(simulator: Path, seeds: range, job_count: int) -> Report:
+def run_seeds(simulator: Path, seeds: range, job_count: int, scenario: str) -> Report:
     batches = [seeds[offset : offset + BATCH_SEED_COUNT] for offset in range(0, len(seeds), BATCH_SEED_COUNT)]
     total = Report()
     with ThreadPoolExecutor(job_count) as pool:
-        for report in pool.map(lambda batch: run_batch(simulator, batch), batches):
+        for report in pool.map(lambda batch: run_batch(simulator, batch, scenario), batches):
             total.failures += report.failures
             total.branch_seed_counts += report.branch_seed_counts
     return total
@@ -82,6 +82,9 @@ def create_argument_parser(description: str | None, default_seed_count: int) -> 
     parser.add_argument("--first-seed", type=int, default=0, help="the lowest seed")
     parser.add_argument("--seed-count", type=int, default=default_seed_count, help="consecutive seeds to run")
     parser.add_argument("--job-count", type=int, default=len(os.sched_getaffinity(0)), help="parallel processes")
+    parser.add_argument(
+        "--scenario", default="all", choices=["all", "transient", "log-nodes", "damage"], help="part of a seed"
+    )
     return parser
 
 
@@ -90,7 +93,8 @@ def main() -> int:
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY / "build/release", help="a CMake build tree")
     options = parser.parse_args()
     simulator = build_simulator(REPOSITORY, options.build_directory.resolve(), options.job_count)
-    report = run_seeds(simulator, range(options.first_seed, options.first_seed + options.seed_count), options.job_count)
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    report = run_seeds(simulator, seeds, options.job_count, options.scenario)
 
     print("   seeds  rare branch")
     for branch, seed_count in report.branch_seed_counts.most_common():
@@ -99,7 +103,7 @@ def main() -> int:
         print(f"seed {failure.seed}: {failure.check}: {failure.message}")
     print(f"{len(report.failures)} of {options.seed_count} seeds failed")
     if report.failures:
-        print(f"Replay: {simulator} {report.failures[0].seed} --log-level debug")
+        print(f"Replay: {simulator} {report.failures[0].seed} --scenario {options.scenario} --log-level debug")
     return 1 if report.failures else 0
 
 
