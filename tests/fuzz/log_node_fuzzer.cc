@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "quorum/member/log_member.h"
-#include "quorum/simulated_log_disk.h"
+#include "simulation/simulated_log_disk.h"
 #include "support/scheduler.h"
 
 #include <spdlog/spdlog.h>

@@ -7,61 +7,11 @@
 #include "quorum/client/generation_probe.h"
 #include "quorum/client/generation_writer.h"
 #include "quorum/client/tail_recovery.h"
-#include "quorum/member/log_member.h"
-#include "quorum/simulated_log_disk.h"
-#include "simulation/network.h"
+#include "simulation/simulated_log_node.h"
 
 namespace fstore::quorum {
 
-class SimulatedLogNode {
- public:
-  SimulatedLogNode(Scheduler& scheduler, simulation::Network& network, std::string name, uint64_t seed)
-      : address(std::move(name)), disk(seed), scheduler_(scheduler), network_(network), random_(seed) {}
-
-  void start_process() {
-    executor_ = &scheduler_.create_executor();
-    process_id = random_();
-    disk.open_file();
-    member = std::make_unique<LogMember>(
-        MemberOptions{.capacity_bytes = capacity_bytes, .process_id = process_id, .new_disk_id = random_()}, disk);
-    FSTORE_CHECK(scheduler_.run_task(*executor_, member->open_disk(), 1h));
-    network_.start_listening(address, [this](std::unique_ptr<Channel> channel, ChannelKind /*kind*/) {
-      executor_->post(
-          [this, channel = std::move(channel)]() mutable { tasks_.spawn(member->serve_channel(std::move(channel))); });
-    });
-  }
-  void lose_power() {
-    network_.stop_listening(address);
-    tasks_.cancel_all();
-    member.reset();
-    executor_->kill();
-    disk.lose_power();
-  }
-  void restart_process() {
-    lose_power();
-    start_process();
-  }
-  void restart_with_disk(std::string bytes) {
-    lose_power();
-    disk.bytes = std::move(bytes);
-    start_process();
-  }
-  [[nodiscard]] VirtualExecutor& get_executor() const { return *executor_; }
-
-  const std::string address;
-  SimulatedLogDisk disk;
-  uint64_t capacity_bytes = kMiB;
-  uint64_t process_id = 0;
-  std::unique_ptr<LogMember> member;
-
- private:
-  Scheduler& scheduler_;
-  simulation::Network& network_;
-  std::mt19937_64 random_;
-  VirtualExecutor* executor_ = nullptr;
-  TaskGroup tasks_;
-};
-
+using simulation::SimulatedLogNode;
 using Batches = std::vector<std::string>;
 
 // Three log nodes, and one executor for their clients.

@@ -1,7 +1,7 @@
 # The cluster harness, which the scenario tests of nodes also use.
 add_library(fstore_cluster STATIC channel_server.cc client_connection.cc cluster.cc network.cc simulated_node.cc
-            simulated_router.cc)
-target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_router_session fstore_support)
+            simulated_log_node.cc simulated_router.cc)
+target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_quorum_member fstore_router_session fstore_support)
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc

@@ -15,10 +15,14 @@ Cluster::Cluster(const ClusterOptions& options)
     node_options.advertise_address = fmt::format("node{}:7400", nodes_.size());
     nodes_.emplace_back(scheduler_, network_, bucket_, std::move(node_options), options.session, random());
   }
+  for (size_t index = 0; index < options.log_node_count; ++index) {
+    log_nodes_.emplace_back(scheduler_, network_, fmt::format("log{}:7500", index), random()).launch_process();
+  }
 }
 
 Cluster::~Cluster() {
   nodes_.clear();
+  log_nodes_.clear();
   get_executor().kill();
 }
 

@@ -9,6 +9,7 @@
 #include <deque>
 #include <vector>
 
+#include "simulation/simulated_log_node.h"
 #include "simulation/simulated_node.h"
 
 namespace fstore::simulation {
@@ -20,11 +21,12 @@ struct ClusterOptions {
   NetworkOptions network;
   size_t listing_page_size = 1000;
   uint64_t seed = 1;
+  size_t log_node_count = 0;  // They are unused until the root names them.
 };
 
 class Cluster {
  public:
-  // Starts no node.
+  // Starts only the log nodes.
   explicit Cluster(const ClusterOptions& options = {});
   ~Cluster();
 
@@ -41,6 +43,8 @@ class Cluster {
   SimulatedNode* find_primary();
   SimulatedNode& get_node(size_t index) { return nodes_.at(index); }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  SimulatedLogNode& get_log_node(size_t index) { return log_nodes_.at(index); }
+  std::deque<SimulatedLogNode>& get_log_nodes() { return log_nodes_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }
   MemoryBucket& get_bucket() { return bucket_; }
@@ -51,6 +55,7 @@ class Cluster {
   Scheduler scheduler_;
   Network network_;
   MemoryBucket bucket_;
+  std::deque<SimulatedLogNode> log_nodes_;
   std::deque<SimulatedNode> nodes_;
 };
 
