@@ -156,3 +156,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: FstoreLogNodeFilling
+        expr: fstore_log_node_used_bytes / fstore_log_node_capacity_bytes > 0.5 or fstore_log_node_full == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} is filling up. Check the store, the checkpoints and its disk space."
+
+      - alert: FstoreLogNodeSlow
+        expr: histogram_quantile(0.99, rate(fstore_log_node_sync_duration_seconds_bucket[2m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The sync p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}. Check its disk."

@@ -48,10 +48,37 @@ The median is 2.2 to 2.7 times one round trip plus one sync, and the goal is 1.5
 syncs one frame at a time, so the second batch only queues, and closes before later rows could join it. It also took a third more CPU time.
 
 A cycle of about 0.43 ms gives a median of one and a half cycles, because a row first waits for the batch before it. Sharing the device and the handover to the sync
-thread account for the rest of the gap. Not tried yet:
+thread account for the rest of the gap.
 
-- Overlapping syncs. A power loss can then leave a hole before an intact frame, so each frame would have to record how much was synced when it was written.
-- Submitting the write from the network thread, with `O_DSYNC` and asynchronous I/O, and polling instead of sleeping.
+## Shortening the commit
+
+The same benchmark and kind of machine, with each idea behind a variable in a throwaway build. Three rounds of all variants, 1.5 s at each rate. Medians in µs:
+
+| Variant | Batches in flight | 1,000 rows/s | 10,000 rows/s |
+| --- | --- | --- | --- |
+| As above | 1 | 545, 555, 569 | 659, 653, 637 |
+| `RWF_DSYNC` instead of `fdatasync` | 1 | 521, 559, 562 | 681, 672, 660 |
+| **The network thread polls (chosen)** | 1 | 503, 441, 497 | 591, 519, 539 |
+| The sync thread polls too | 1 | 450, 437, 482 | 544, 532, 623 |
+| The network thread submits the write with `io_submit` and `RWF_DSYNC` | 1 | 520, 521, 576 | 592, 620, 704 |
+| The same, and it polls | 1 | 422, 456, 474 | 440, 512, 575 |
+| The network thread blocks in the write and the sync | 1 | 518, 580, 598 | 585, 680, 641 |
+| Two overlapping syncs, on threads | 2 | 491, 547, 529 | 606, 654, 651 |
+| Four, on threads | 8 | 531, 606, 524 | 780, 794, 753 |
+| Four, with `io_submit` | 8 | 512, 530, 557 | 565, 573, 588 |
+| The same, and the network thread polls | 8 | 448, 426, 447 | 492, 467, 525 |
+
+One write with `fdatasync` took 98 to 191 µs, three at a time 185 to 321, and a round trip 81 to 125, or 25 to 85 with polling.
+
+Polling is the only single change that clearly gains: 17% at 10,000 rows/s, and half of a probe's round trip. It costs a CPU while a log node is busy and that CPU is
+otherwise idle. The guess that the handover to the sync thread mattered was wrong: removing it altogether gained nothing measurable. The device has no
+forced unit access, so `RWF_DSYNC` is the same write and flush.
+
+Everything together gains another 9%. It was not built, because `io_submit` can block on a hung device, which would delay seals and probes, and because a
+power loss between overlapping syncs leaves a hole before an intact frame, for which recovery would need a new rule.
+
+The goal is still missed here: 539 µs is 2.3 times the idle device's sync plus a round trip without polling (about 135 + 95). It is 1.6 times with the sync of a device that three log nodes
+share (about 240 + 95), as they do in this benchmark but not in production. Three separate devices were not available. The p99 did not improve in any variant.
 
 ## Mistakes
 

@@ -21,6 +21,7 @@ set(reload "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
 fstore_install_unit(primary "primary" CacheDirectory=fstore/primary ${reload})
 fstore_install_unit(follower "read replica" CacheDirectory=fstore/follower ${reload})
 fstore_install_unit(router "router" ${reload})
+fstore_install_unit(log-node "log node" StateDirectory=fstore/log-node ${reload})
 fstore_install_unit(page-store "local object store" StateDirectory=fstore/page-store)
 
 # Only the package writes to /etc, because dpkg keeps an edited file and `cmake --install` would replace it.

@@ -25,6 +25,7 @@ struct Options {
   double seconds = 10;
   size_t row_bytes = 550;
   uint64_t max_uncommitted_batches = 1;
+  bool uses_polling = true;
 };
 
 TimePoint get_deadline() { return get_current_time() + 60s; }
@@ -161,7 +162,7 @@ void run_benchmark(const Options& options) {
     processes.push_back({fmt::format("127.0.0.1:{}", ntohs(address.sin_port)), id});
     nodes.emplace_back(MemberOptions{.process_id = id, .new_disk_id = id},
                        FileLogDisk::open_directory(fmt::format("{}/{}", options.directory, id)).value(), *security,
-                       std::move(listener), MetricsListener());
+                       std::move(listener), MetricsListener(), options.uses_polling ? kDefaultLogNodePollTime : 0s);
   }
   EventLoop loop;
   loop.enable_precise_timers();
@@ -182,6 +183,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.seconds, "Duration at each rate")->check(CLI::PositiveNumber);
   app.add_option("--row-bytes", options.row_bytes);
   app.add_option("--max-uncommitted-batches", options.max_uncommitted_batches)->check(CLI::PositiveNumber);
+  app.add_flag("!--no-polling", options.uses_polling, "The log nodes sleep between events");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   options.directory = parent_directory + "/quorum-commit-XXXXXX";

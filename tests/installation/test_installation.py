@@ -13,7 +13,7 @@ from harness.ports import format_address, is_listening
 from harness.process import Process, run_program
 from harness.waiting import wait_until
 
-SUBCOMMANDS = ["page-store", "primary", "follower", "router"]
+SUBCOMMANDS = ["page-store", "primary", "follower", "router", "log-node"]
 SMALL_WORKLOAD = [
     *("--merchants", 50, "--data-size", "2MiB", "--duration", "2s", "--warmup", "0s"),
     *("--sessions", 10, "--read-rate", 400, "--write-rate", 100),
@@ -77,14 +77,14 @@ def test_packaged_services_run_the_shop_workload(cluster, root):
     """Runs each unit's command on the packaged configuration, with only its ports and directories changed."""
     base_port = cluster.reserve_ports(len(SUBCOMMANDS))
     config = re.sub(r":740(\d)", lambda match: f":{base_port + int(match[1])}", root.config_path.read_text())
-    config = config.replace(":7399", f":{base_port + 3}")
+    config = config.replace(":7399", f":{base_port + 3}").replace(":7398", f":{base_port + 4}")
     root.config_path.write_text(config.replace('"/var/', f'"{root.path}/var/'))
     for subcommand in SUBCOMMANDS:
         command = re.search(r"^ExecStart=(.*)", root.get_unit_path(subcommand).read_text(), re.M)[1]
         program, *arguments = command.replace("/etc/", f"{root.path}/etc/").split()
         binary = root.path / "usr/bin" / program
         cluster.own_process(Process([binary, *arguments], cluster.directory / f"{subcommand}.log"))
-    for port in [base_port + 1, base_port + 2, base_port + 3]:
+    for port in range(base_port + 1, base_port + len(SUBCOMMANDS)):
         wait_until(lambda port=port: is_listening(port), f"port {port} accepts connections")
     run_shop_workload(binary, base_port + 1, base_port + 2)
     with Client(base_port + 3) as router:

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.client import LATEST
+from harness.log_node import spawn_log_node, wait_for_log_node
 from harness.ports import LOOPBACK, format_address
 from harness.process import run_program
 from harness.requirements import require_program
@@ -301,7 +302,9 @@ def test_log_options(cluster, tmp_path):
 def test_alert_rules_and_manual_name_served_metrics(cluster):
     require_program("promtool")
     _, endpoint = start_monitored_primary(cluster)
-    text = endpoint.send_request("/metrics")[1]
+    log_node_endpoint = Endpoint(cluster)
+    wait_for_log_node(spawn_log_node(cluster, metrics_listen=log_node_endpoint.address))
+    text = "\n".join(source.send_request("/metrics")[1] for source in (endpoint, log_node_endpoint))
     result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
     assert result.returncode == 0, result.stderr
     served_names = set(re.findall(r"^(?:# TYPE )?(fstore_\w+)", text, re.MULTILINE))
@@ -319,6 +322,11 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_ready": "1+0",
         'fstore_problem{name="disk_failing"}': "0+0",
         "fstore_staleness_seconds": "0.1+0",
+        "fstore_log_node_used_bytes": "100+0",
+        "fstore_log_node_capacity_bytes": "1000+0",
+        'fstore_log_node_sync_duration_seconds_bucket{le="0.001"}': "0+1000",
+        'fstore_log_node_sync_duration_seconds_bucket{le="0.1"}': "0+1000",
+        'fstore_log_node_sync_duration_seconds_bucket{le="+Inf"}': "0+1000",
         "fstore_reads_total": "0+100000",
         'fstore_reads_refused_total{code="STALE"}': "0+1",
         'fstore_writes_failed_total{code="CONFLICT"}': "0+50",
@@ -369,6 +377,8 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "FstoreDiskCacheErrors": {"fstore_disk_cache_errors_total": "0+1"},
         "FstoreMemoryOverLimit": {"fstore_process_rss_bytes": "2000000000+0"},
         "FstoreClientsRejected": {"fstore_clients_evicted_total": "0+1"},
+        "FstoreLogNodeFilling": {"fstore_log_node_used_bytes": "600+0"},
+        "FstoreLogNodeSlow": {'fstore_log_node_sync_duration_seconds_bucket{le="0.001"}': "0+0"},
     }
     assert set(failures) == set(re.findall(r"alert: (\w+)", ALERT_RULES_PATH.read_text()))
 

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "admin/cli/options.h"
+#include "admin/cli/resource_limits.h"
 #include "admin/cli/security_options.h"
 #include "admin/cli/server_options.h"
 #include "admin/cli/termination.h"
@@ -20,6 +21,7 @@ struct LogNodeArguments {
   MonitorOptions monitor;
   std::string listen_address = "127.0.0.1:7398";
   std::string data_directory;
+  Duration busy_poll_time = quorum::kDefaultLogNodePollTime;
   bool allow_anonymous = false;
 };
 
@@ -46,7 +48,7 @@ Status run_log_node(const LogNodeArguments& arguments) {
   options.new_disk_id = random_id(entropy);
   spdlog::info("log node on {}, with directory {}", arguments.listen_address, arguments.data_directory);
   const quorum::LogNodeProcess process(std::move(options), std::move(*disk), **security, std::move(*listener),
-                                       std::move(*metrics_listener));
+                                       std::move(*metrics_listener), arguments.busy_poll_time);
   // Everything that it has acknowledged is synced, so there is nothing to drain.
   const auto drain = [](std::optional<Duration> /*period*/) { return make_ready_future(Status()); };
   return wait_for_termination(signals, **security, std::nullopt, drain, process.get_fatal_error());
@@ -68,10 +70,14 @@ void add_log_node_command(CLI::App& app, int& exit_code) {
   add_size_option(command, "--log-size", arguments->member.capacity_bytes, "Size up to which the log file grows",
                   2 * quorum::kMaxBatchBytes);
   add_zone_option(command, arguments->member.zone, "The failure domain of this machine");
+  add_duration_option(command, "--busy-poll", arguments->busy_poll_time,
+                      "How long a busy log node polls before it sleeps, while its CPU is not contended; 0 under a "
+                      "quota of less than two CPUs");
   command.add_flag("--allow-anonymous", arguments->allow_anonymous, "Listen beyond loopback without credentials");
   add_monitor_options(command, arguments->monitor);
   add_listener_security_options(command, arguments->security);
-  command.callback([&exit_code, arguments] {
+  command.callback([&exit_code, &command, arguments] {
+    if (command.count("--busy-poll") == 0 && get_cpu_quota() < 2) arguments->busy_poll_time = 0s;
     const BackgroundLogging logging;
     const Status status = run_log_node(*arguments);
     if (status) return;

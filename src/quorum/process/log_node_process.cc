@@ -15,10 +15,11 @@ constexpr Duration kHandshakeTimeout = 10s;
 }  // namespace
 
 LogNodeProcess::LogNodeProcess(MemberOptions options, std::unique_ptr<FileLogDisk> disk, NodeSecurity& security,
-                               FileDescriptor listener, MetricsListener metrics_listener)
+                               FileDescriptor listener, MetricsListener metrics_listener, Duration busy_poll_time)
     : security_(security), disk_(std::move(disk)), member_(std::move(options), *disk_) {
   monitoring_.emplace(std::move(metrics_listener), loop_, static_cast<Endpoints&>(*this));
   loop_.post([this, socket = std::move(listener)]() mutable { tasks_.spawn(run_member(std::move(socket))); });
+  if (busy_poll_time > 0s) loop_.post([this, busy_poll_time] { loop_.enable_busy_polling(busy_poll_time); });
   loop_.start_thread("log-node");
 }
 

@@ -7,12 +7,15 @@
 
 namespace fstore::quorum {
 
+// Longer than a sync, so that the thread polls for its end too. See journal/log-node-storage.md.
+inline constexpr Duration kDefaultLogNodePollTime = 1ms;
+
 // The threads and sockets of `fstore log-node`. One thread serves all connections, and never waits for the disk.
 class LogNodeProcess final : private MonitoringServer::Endpoints {
  public:
   // It accepts connections once it has read the disk.
   LogNodeProcess(MemberOptions options, std::unique_ptr<FileLogDisk> disk, NodeSecurity& security,
-                 FileDescriptor listener, MetricsListener metrics_listener);
+                 FileDescriptor listener, MetricsListener metrics_listener, Duration busy_poll_time);
   ~LogNodeProcess() override;
   LogNodeProcess(const LogNodeProcess&) = delete;
   LogNodeProcess& operator=(const LogNodeProcess&) = delete;
