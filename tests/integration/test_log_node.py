@@ -69,6 +69,8 @@ def test_requests_need_tls_and_the_right_to_replicate(cluster):
         generation = GenerationClient(secure.connect(node.port, "node"))
         generation.create_generation()
         generation.append_batch(0, b"row")
+        assert get_error_code(secure.connect(node.port, "shop1").call("INFO")) == "NOPERM"
+        assert secure.get_info(node)["generation0"].endswith("status=open,first_index=0,end_index=1")
 
         secure.set_rights("node", "monitor")
         secure.set_rights("admin", "replicate")

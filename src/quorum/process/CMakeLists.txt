@@ -1,1 +1,2 @@
 fstore_add_library(quorum_process fstore_process fstore_quorum_member)
+target_compile_definitions(fstore_quorum_process PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")

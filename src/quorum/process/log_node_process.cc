@@ -46,11 +46,29 @@ Task<> LogNodeProcess::run_member(FileDescriptor listener) {
 }
 
 Task<> LogNodeProcess::serve_socket(Socket socket) {
-  std::unique_ptr<Channel> channel =
-      co_await accept_channel(loop_, std::move(socket), security_.get_authenticator(), anonymous_connections_,
-                              get_current_time() + kHandshakeTimeout);
+  std::unique_ptr<Channel> channel = co_await accept_channel(
+      loop_, std::move(socket), security_.get_authenticator(), anonymous_connections_, [this] { return format_info(); },
+      get_current_time() + kHandshakeTimeout);
   if (channel) co_await member_.serve_channel(std::move(channel));
   --connection_count_;
+}
+
+std::string LogNodeProcess::format_info() const {
+  const Description description = member_.describe_member();
+  std::string text = fmt::format(
+      "# Server\r\nfstore_version:{}\r\nrole:log-node\r\ninstance_id:{:016x}\r\nmachine_id:{:016x}\r\nzone:{}\r\n"
+      "# Log\r\ndisk_id:{:016x}\r\ncapacity_bytes:{}\r\nused_bytes:{}\r\nfull:{:d}\r\nsync_duration:{}\r\n",
+      FSTORE_VERSION, description.process_id, description.machine_id, description.zone, description.disk_id,
+      description.capacity_bytes, description.used_bytes, member_.get_file().is_full(),
+      format_histogram(member_.get_file().get_sync_durations()));
+  for (size_t index = 0; const GenerationState& state : description.generations) {
+    text += fmt::format(
+        "generation{}:database_id={:016x},term={},nonce={:016x},address_hash={:016x},status={},first_index={},"
+        "end_index={}\r\n",
+        index++, state.id.database_id, state.id.term, state.id.nonce, state.id.address_hash,
+        get_status_name(state.status), state.first_index, state.end_index);
+  }
+  return text;
 }
 
 std::vector<Metric> LogNodeProcess::collect_metrics() {

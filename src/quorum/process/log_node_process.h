@@ -28,6 +28,7 @@ class LogNodeProcess final : private MonitoringServer::Endpoints {
   HttpResponse answer_health() override;
   HttpResponse answer_readiness(const HttpFields& query) override;
 
+  [[nodiscard]] std::string format_info() const;
   Task<> run_member(FileDescriptor listener);
   Task<> serve_socket(Socket socket);
 

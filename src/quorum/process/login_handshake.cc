@@ -13,9 +13,13 @@ constexpr size_t kMaxHandshakeBytes = 16 * kKiB;
 // The requests and replies before a connection becomes a channel.
 class Handshake final : private EventLoop::Watcher {
  public:
-  Handshake(EventLoop& loop, Socket& socket, Authenticator* authenticator)
-      : loop_(loop), socket_(socket), authenticator_(authenticator), login_(authenticator) {
-    loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLRDHUP | EPOLLET, *this);
+  Handshake(EventLoop& loop, Socket& socket, Authenticator* authenticator, InfoFormatter format_info)
+      : loop_(loop),
+        socket_(socket),
+        authenticator_(authenticator),
+        format_info_(std::move(format_info)),
+        login_(authenticator) {
+    loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   }
   ~Handshake() override { loop_.unwatch(socket_.get_descriptor()); }
 
@@ -30,7 +34,7 @@ class Handshake final : private EventLoop::Watcher {
         if (received_bytes == buffer.size() || get_current_time() >= deadline) co_return std::nullopt;
         const Transfer transfer = socket_.receive_bytes(std::span(buffer).subspan(received_bytes));
         if (transfer.is_failed() || transfer.is_end_of_stream) co_return std::nullopt;
-        if (transfer.byte_count == 0) co_await readable_.wait(deadline);
+        if (transfer.byte_count == 0) co_await ready_.wait(deadline);
         received_bytes += transfer.byte_count;
         continue;
       }
@@ -38,13 +42,18 @@ class Handshake final : private EventLoop::Watcher {
       if (result.outcome == ParseResult::Outcome::kSkipped) continue;
       if (result.outcome != ParseResult::Outcome::kRequest) co_return std::nullopt;
       const std::string reply = co_await execute_request(arguments) + "\r\n";
-      if (socket_.send_bytes(reply).byte_count != reply.size()) co_return std::nullopt;
+      for (std::string_view rest = reply; !rest.empty();) {
+        const Transfer transfer = socket_.send_bytes(rest);
+        if (transfer.is_failed() || get_current_time() >= deadline) co_return std::nullopt;
+        if (transfer.byte_count == 0) co_await ready_.wait(deadline);
+        rest.remove_prefix(transfer.byte_count);
+      }
     }
     co_return login_;
   }
 
  private:
-  void handle_events(uint32_t /*events*/) override { readable_.notify_all(); }
+  void handle_events(uint32_t /*events*/) override { ready_.notify_all(); }
 
   Task<std::string> execute_request(Arguments arguments) {
     if (is_keyword(arguments[0], "AUTH") && (arguments.size() == 2 || arguments.size() == 3)) {
@@ -53,11 +62,22 @@ class Handshake final : private EventLoop::Watcher {
     login_.refresh_user();
     if (!login_.is_authenticated()) co_return "-NOAUTH authentication required";
     if (is_keyword(arguments[0], "PING")) co_return "+PONG";
+    if (is_keyword(arguments[0], "INFO")) co_return answer_info();
     if (!is_keyword(arguments[0], "REPLICATE") || arguments.size() > 1) {
       co_return "-ERR this is a log node; connect to a router, the primary or a follower";
     }
     is_replicating_ = login_.get_permissions().has_right(Right::kReplicate);
     co_return is_replicating_ ? "+OK" : "-NOPERM REPLICATE requires the right 'replicate'";
+  }
+
+  // A purge has to see that the rows are erased.
+  [[nodiscard]] std::string answer_info() const {
+    const auto has_right = [this](Right right) { return login_.get_permissions().has_right(right); };
+    if (std::ranges::none_of(std::array{Right::kMonitor, Right::kReplicate, Right::kPurge}, has_right)) {
+      return "-NOPERM INFO requires the right 'monitor'";
+    }
+    const std::string text = format_info_();
+    return fmt::format("${}\r\n{}", text.size(), text);
   }
 
   Task<std::string> log_in(std::string_view name, std::string_view password) {
@@ -76,19 +96,21 @@ class Handshake final : private EventLoop::Watcher {
   EventLoop& loop_;
   Socket& socket_;
   Authenticator* authenticator_;
+  InfoFormatter format_info_;
   Login login_;
   bool is_replicating_ = false;
-  Signal readable_;
+  Signal ready_;
 };
 
 }  // namespace
 
 Task<std::unique_ptr<Channel>> accept_channel(EventLoop& loop, Socket socket, Authenticator* authenticator,
-                                              AnonymousConnections& anonymous_connections, TimePoint deadline) {
+                                              AnonymousConnections& anonymous_connections, InfoFormatter format_info,
+                                              TimePoint deadline) {
   std::optional<Login> login;
   {
     const AnonymousConnections::Entry entry(anonymous_connections, socket.get_descriptor(), get_current_time());
-    Handshake handshake(loop, socket, authenticator);
+    Handshake handshake(loop, socket, authenticator, std::move(format_info));
     login = co_await handshake.answer_requests(deadline);
   }
   if (!login) co_return nullptr;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include <memory>
 
 #include "runtime/net/transport.h"
@@ -8,9 +10,12 @@
 
 namespace fstore::quorum {
 
-// Answers AUTH and PING on a new connection to a log node, until a user with the right 'replicate' sends REPLICATE.
-// Returns null if the connection ends, sends too much or reaches `deadline` before that. It runs on `loop`.
+using InfoFormatter = std::function<std::string()>;
+
+// Answers AUTH, PING and INFO on a new connection to a log node, until a user with the right 'replicate' sends
+// REPLICATE. Returns null if the connection ends, sends too much or reaches `deadline` before that. It runs on `loop`.
 Task<std::unique_ptr<Channel>> accept_channel(EventLoop& loop, Socket socket, Authenticator* authenticator,
-                                              AnonymousConnections& anonymous_connections, TimePoint deadline);
+                                              AnonymousConnections& anonymous_connections, InfoFormatter format_info,
+                                              TimePoint deadline);
 
 }  // namespace fstore::quorum
