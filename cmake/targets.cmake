@@ -28,5 +28,11 @@ function(fstore_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} fstore_test_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  # CTest starts tests in descending order of cost. The longest tests of these suites would otherwise finish last.
+  set(cost 0)
+  if(name MATCHES "^(membership|prewarm|quorum|table)$")
+    set(cost 100)
+  endif()
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES COST ${cost})
 endfunction()

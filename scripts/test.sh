@@ -4,7 +4,7 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-(($# > 0)) || set -- release history heavy minio upgrade asan tsan lint
+(($# > 0)) || set -- release heavy upgrade history minio asan tsan lint
 for stage; do
   [[ $stage =~ ^(release|history|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
     exit_with_error "unknown stage '$stage'; the stages are release, history, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
@@ -12,9 +12,10 @@ done
 
 job_count=$(get_job_count)
 # A fault scenario runs several servers and a load generator.
-pytest_worker_count=$((job_count < 4 ? 2 : job_count * 5 / 8))
+pytest_worker_count=$((job_count < 4 ? 2 : job_count * 3 / 4))
 failed_steps=()
 declare -A background_pids=()
+concurrent_step=
 
 run_step() {
   print_step "$1"
@@ -42,6 +43,26 @@ wait_for_background() {
   unset "background_pids[$1]"
   grep -vE '^\[[0-9]+/[0-9]+\] ' "build/$1.log" >&2 || true
   return "$status"
+}
+
+# start_concurrent_step NAME PYTEST_ARGUMENT...: runs tests of the release build beside the following steps, with a few
+# workers. It suits a step that would otherwise leave most cores idle while it waits for its longest test.
+start_concurrent_step() {
+  finish_concurrent_step
+  if ((job_count < 16)); then
+    run_step "$1" run_pytest release "${@:2}"
+    return
+  fi
+  concurrent_step=$1
+  set -m
+  pytest_worker_count=$((job_count / 8)) run_pytest release "${@:2}" </dev/null >build/concurrent.log 2>&1 &
+  set +m
+  background_pids[concurrent]=$!
+}
+
+finish_concurrent_step() {
+  [[ -z $concurrent_step ]] || run_step "$concurrent_step" wait_for_background concurrent
+  concurrent_step=
 }
 
 stop_background_jobs() {
@@ -103,10 +124,12 @@ for stage; do
       ;;
     heavy)
       build_preset release fstore
+      pytest_worker_count=$(((job_count + 3) / 4)) start_concurrent_step "Heavy tests with a history" --history -m heavy
       pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests" run_pytest release tests -m 'heavy and not released'
-      pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests with a history" run_pytest release --history -m heavy
+      finish_concurrent_step
       ;;
     asan | tsan)
+      finish_concurrent_step
       print_step "Waiting for the build ($stage)"
       if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi
       ;;
@@ -114,14 +137,14 @@ for stage; do
       [[ -v installed_stores[$stage] ]] || continue
       build_preset release fstore
       # The store alone needs about a core per scenario.
-      pytest_worker_count=$(((job_count + 3) / 4)) \
+      pytest_worker_count=$(((job_count + 2) / 3)) \
         run_step "Fault tests on $stage" run_pytest release --store="$stage" tests/faults -m 'not page_store and not heavy'
       ;;
     upgrade)
       build_preset release fstore
       print_step "Waiting for the build of the last release"
       if wait_for_background upgrade; then
-        run_step "Tests with the last release" run_pytest release -m released
+        start_concurrent_step "Tests with the last release" -m released
       else
         failed_steps+=("Build of the last release")
       fi
@@ -129,6 +152,7 @@ for stage; do
     lint) run_step Linters wait_for_background lint ;;
   esac
 done
+finish_concurrent_step
 
 print_step "Skipped tests"
 grep ^SKIPPED build/pytest.log >&2 || echo none >&2
