@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/checkpoint/stored_cuts.h"
 #include "cluster/checkpoint/tenant_sizes.h"
 #include "cluster/checkpoint/write_credits.h"
 #include "runtime/base/mutex.h"
@@ -33,6 +34,7 @@ struct CheckpointFeedback {
   WriteCredits credits;
   TenantSizes tenant_sizes;
   EndingLeases ending_leases;
+  StoredCuts stored_cuts;
 };
 
 }  // namespace fstore

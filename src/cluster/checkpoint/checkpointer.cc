@@ -47,7 +47,7 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
 
 void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
   purge_.add_request(std::move(request), std::move(reply));
-  context_.engine.get_publication_signal().notify_all();  // For wait_for_work().
+  context_.engine.get_checkpoint_signal().notify_all();  // For wait_for_work().
 }
 
 Task<> Checkpointer::run() {
@@ -124,7 +124,7 @@ void Checkpointer::update_backlog(const Manifest& manifest) {
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
 Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& collector) {
-  Signal& published = context_.engine.get_publication_signal();
+  Signal& published = context_.engine.get_checkpoint_signal();
   while (true) {
     tables_.share_handles(*context_.engine.get_snapshot());
     supersede_unadopted_manifests();
@@ -188,7 +188,10 @@ Checkpointer::Memtables Checkpointer::find_new_memtables() const {
   const std::shared_ptr<const Snapshot> snapshot = context_.engine.get_snapshot();
   // After a successor's checkpoint, the memtables no longer continue this catalog.
   if (snapshot->checkpoint.id > catalog_.checkpoint.id) return {};
-  return snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
+  Memtables memtables = snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
+  if (!memtables.empty() && feedback_->stored_cuts.is_skipped(memtables.back()->get_end().next_slot.sequence))
+    return {};
+  return memtables;
 }
 
 void Checkpointer::start_reading_sparse_packs(const SparsePacks& current_batch) {
@@ -291,7 +294,11 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
         root_.root.checkpoint.point.position, catalog_.checkpoint.point.position);
     for (const PositionGap& gap : output.manifest.position_gaps) catalog_.position_gaps.add_gap(gap);
   }
+  // Before the manifest, which is evidence of the log up to its cut.
+  const BatchCursor floor_batch =
+      co_await feedback_->stored_cuts.wait_until_stored(catalog_.checkpoint.point.next_slot.sequence);
   Root root = root_.root;
+  if (had_log_) root.floor_batch = floor_batch;
   root.checkpoint = catalog_.checkpoint;
   root.checkpoint_terms.push_back(root.term);
   const CheckpointName name{root.term, root.checkpoint.id};

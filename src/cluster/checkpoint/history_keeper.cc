@@ -194,6 +194,8 @@ Task<Status> HistoryKeeper::store_history(Root root) {
 
 Task<Status> HistoryKeeper::store_root(Root root) {
   root.history_window_ms = root_.root.history_window_ms;  // Only tools change it.
+  root.log_nodes = root_.root.log_nodes;
+  root.generation = root_.root.generation;
   root.ages = ages_.measure_ages(root);
   Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(stored);

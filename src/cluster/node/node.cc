@@ -159,6 +159,7 @@ NodeStatus Node::get_status() const {
   peer_server_.add_statistics(status.peers);
   status.disk = shared_cache_.get_statistics();
   status.placement = placement_.get_placement();
+  status.log = roles_.get_log_status();
   status.log_queue = roles_.get_log_statistics();
   status.is_loading_hot_pages = hot_page_saver_ && hot_page_saver_->is_loading(environment_.control.get_time());
   status.is_cache_only = replica_.is_cache_only;
@@ -174,6 +175,9 @@ NodeStatus Node::get_status() const {
       status.primary_error = primary_verifier_.get_last_error();
     }
     status.stored_format = root->stored_format;
+    status.log.settings = root->log_nodes;
+    status.log.generation = root->generation;
+    status.log.stored_position = engine_.get_stored_position();
     status.history = get_history_status(*root, environment_.control.get_wall_time_ms());
     status.database_id = root->get_public_id(environment_.store.get_location());
     status.newest_checkpoint_id = root->checkpoint.id;

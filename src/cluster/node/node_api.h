@@ -12,6 +12,7 @@
 #include "cache/peer/placement.h"
 #include "cluster/checkpoint/purge_request.h"
 #include "cluster/primary/write.h"
+#include "cluster/replication/log_status.h"
 #include "cluster/replication/subscriber_info.h"
 #include "engine/core/engine.h"
 #include "runtime/base/future.h"
@@ -51,6 +52,7 @@ struct NodeStatus {
   bool is_loading_hot_pages = false;
   PeerStatistics peers;
   QueueStatistics log_queue;
+  LogStatus log;
   NodeId node_id = 0;
   NodeId primary_id = 0;      // Of the verified node at `recorded_primary_address`, or 0.
   std::string primary_error;  // Why `primary_id` is 0.

@@ -45,6 +45,11 @@ Task<Status> check_listing(ObjectStore& store, std::string key) {
   co_return (co_await find_first_key(store, request)).map([](const auto& /*first_key*/) {});
 }
 
+Task<bool> move_log_to_store(Primary& primary) {
+  co_await primary.move_log_to_store();
+  co_return true;
+}
+
 }  // namespace
 
 RoleDriver::RoleDriver(const NodeOptions& options, const NodeEnvironment& environment, const Replica& replica,
@@ -104,7 +109,7 @@ RoleObservation RoleDriver::make_observation() const {
   result.failed_term_count = root->term - std::min(root->term, checkpoint_term);
   if (const auto snapshot = options_.is_promotable() ? replica_.engine.get_snapshot() : nullptr) {
     result.can_fail_over = !store_checker_.get_violation();
-    result.log_sequence = snapshot->point.next_slot.sequence;
+    result.log_sequence = snapshot->get_end_sequence();
   }
   if (primary_) {
     result.switchover_request_time = publisher_->get_switchover_request_time();
@@ -268,6 +273,8 @@ Task<Status> RoleDriver::prepare_takeover() {
   reported_end_.reset();
   role_tasks_.spawn(collect_garbage_when_store_is_full(replica_.store, replica_.roots, replica_.errors,
                                                        {options_.primary.checkpoint.retention}));
+  // A claim would depose a primary that may still commit, without enabling this node to.
+  FSTORE_CO_RETURN_IF_ERROR(co_await log_.check_takeover());
   if (!follower_) {
     role_tasks_.spawn(follow_if_start_fails());
     co_await log_.catch_up();  // It has then loaded the catalog too.
@@ -284,7 +291,7 @@ Task<Status> RoleDriver::prepare_takeover() {
   if (reason == kSilence) {
     // A former primary may be the isolated one, so it takes the role back only from a node that clients do not reach.
     const Reachability own = get_reachability();
-    const LogSlot slot{term, replica_.engine.get_snapshot()->point.next_slot.sequence};
+    const LogSlot slot{term, replica_.engine.get_snapshot()->get_end_sequence()};
     co_await announce_takeover(replica_.store, slot, machine_.has_lost_term() ? own : Reachability::kFollowers);
   }
   if (reason == kPromotion && is_fresh()) {
@@ -389,7 +396,7 @@ Reachability RoleDriver::get_reachability() const {
 }
 
 Task<> RoleDriver::veto_takeovers(bool has_predecessor) {
-  const auto get_sequence = [this] { return replica_.engine.get_snapshot()->point.next_slot.sequence; };
+  const auto get_sequence = [this] { return replica_.engine.get_snapshot()->get_end_sequence(); };
   while (true) {
     const LogSlot slot{own_term_, get_sequence()};
     co_await sleep_for(kTakeoverNoticePollInterval);
@@ -510,6 +517,14 @@ Task<> RoleDriver::drain(Promise<Status> reply) {
   if (!primary_) co_return reply.set_value({});
   while ((primary_ && machine_.get_state() != kStopped) || !held_writes_.empty()) {
     co_await sleep_for(kSwitchoverTickInterval);
+  }
+  // Without a successor, the bucket is to be the whole database.
+  const TimePoint store_deadline = get_current_time() + options_.primary.write_timeout / 2;
+  if (primary_) {
+    const Future<bool> is_stored = role_tasks_.spawn(move_log_to_store(*primary_));
+    while (primary_ && !is_stored.is_ready() && get_current_time() < store_deadline) {
+      co_await sleep_for(kSwitchoverTickInterval);
+    }
   }
   // A write that meets a closing connection is indeterminate for its client, so the clients are redirected first.
   const TimePoint deadline = get_current_time() + (primary_ ? 0s : kVerificationTimeout);

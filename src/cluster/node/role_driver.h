@@ -7,8 +7,8 @@
 #include "cluster/node/node_options.h"
 #include "cluster/node/role_machine.h"
 #include "cluster/primary/takeover_trial.h"
+#include "cluster/quorum_log/quorum_log.h"
 #include "cluster/replication/follower.h"
-#include "cluster/store_log/store_log.h"
 #include "storage/metadata/store_checker.h"
 
 namespace fstore {
@@ -21,7 +21,8 @@ class RoleDriver {
              ChallengeResponder& responder, PrimaryVerifier& verifier, uint64_t random_seed);
 
   Task<> run();
-  // These two are thread-safe.
+  // These three are thread-safe.
+  [[nodiscard]] LogStatus get_log_status() const { return log_.get_status(); }
   [[nodiscard]] const std::atomic<bool>& is_primary() const { return is_primary_; }
   [[nodiscard]] QueueStatistics get_log_statistics() const { return log_capacity_.get_statistics(); }
   // Thread-safe. A client has looked for the primary at `time`.
@@ -81,7 +82,7 @@ class RoleDriver {
   PrimaryVerifier& verifier_;
   std::mt19937_64 random_;
   RoleMachine machine_;
-  StoreLog log_{replica_, environment_.transport};
+  QuorumLog log_{replica_, environment_.transport};
   StoreChecker store_checker_;
   std::unique_ptr<Follower> follower_;
   std::unique_ptr<LogPublisher> publisher_;

@@ -1,1 +1,1 @@
-fstore_add_library(primary fstore_reads fstore_checkpoint fstore_membership fstore_replication fstore_store_log)
+fstore_add_library(primary fstore_reads fstore_checkpoint fstore_membership fstore_quorum_log)

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxRecentBytes = 32 * kMiB;
 constexpr size_t kMaxRecentSegmentCount = 4096;
+constexpr size_t kBatchOverheadBytes = 128;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
 // Longer than an attempt that gets no reply.
@@ -38,7 +39,7 @@ std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
   for (const auto& subscriber : subscribers_) {
     if (!subscriber->is_streaming()) continue;
     subscribers.push_back({subscriber->address, subscriber->hello.node_id, subscriber->hello.newest_stored_format,
-                           subscriber->next_sequence == StartStream::kNoLog});
+                           subscriber->first_sequence == StartStream::kNoLog});
   }
   return subscribers;
 }
@@ -50,14 +51,15 @@ void LogPublisher::record_log_write(Duration duration) {
 
 void LogPublisher::publish_segment(const Segment& segment) {
   progress_time_ = get_current_time();
-  recent_segments_.push_back(segment.bytes);
-  recent_bytes_ += segment.bytes->size();
-  end_sequence_ = segment.header.slot.sequence + 1;
+  const uint64_t sequence = segment.header.slot.sequence;
+  recent_batches_.push_back({sequence, segment.bytes});
+  recent_bytes_ += segment.bytes->size() + kBatchOverheadBytes;
   for (const auto& subscriber : subscribers_) send_updates(*subscriber);
-  while (recent_segments_.size() > 1 &&
-         (recent_bytes_ > kMaxRecentBytes || recent_segments_.size() > kMaxRecentSegmentCount)) {
-    recent_bytes_ -= recent_segments_.front()->size();
-    recent_segments_.pop_front();
+  while (recent_batches_.size() > 1 &&
+         (recent_bytes_ > kMaxRecentBytes || sequence - recent_batches_.front().sequence >= kMaxRecentSegmentCount)) {
+    recent_bytes_ -= recent_batches_.front().bytes->size() + kBatchOverheadBytes;
+    recent_batches_.pop_front();
+    ++first_index_;
   }
 }
 
@@ -69,6 +71,7 @@ Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel, SharedBy
   Subscriber& subscriber = **entry;
   subscriber.channel = std::move(channel);
   subscriber.address = subscribe->address;
+  subscriber.next_index = first_index_ + recent_batches_.size();
   subscriber.channel->send_message(
       encode_message(Hello{responder_.get_node_id(), kNewestStoredFormat, FollowerMessages::list_types()}));
   subscriber.send_message(make_heartbeat());
@@ -95,7 +98,13 @@ Task<> LogPublisher::answer_challenge(Subscriber& subscriber, Challenge challeng
 }
 
 void LogPublisher::handle_message(Subscriber& subscriber, const StartStream& start) {
-  subscriber.next_sequence = start.next_sequence;
+  subscriber.first_sequence = start.next_sequence;
+  const auto first = std::ranges::lower_bound(recent_batches_, start.next_sequence, {}, &RecentBatch::sequence);
+  subscriber.next_index = first_index_ + (first - recent_batches_.begin());
+  // A node can continue with the next slot if it has all batches of its own.
+  if (first != recent_batches_.end() && first->sequence > start.next_sequence + 1) {
+    subscriber.next_index = first_index_ + recent_batches_.size() - 1;
+  }
   subscriber.root_version = 0;  // The follower has ignored the roots so far.
   subscriber.cache_session.emplace(coordinator_, [&subscriber](SharedBytes bytes) {
     if (subscriber.has_capacity()) subscriber.channel->send_message(std::move(bytes));
@@ -146,13 +155,19 @@ Task<> LogPublisher::send_roots() {
 }
 
 Heartbeat LogPublisher::make_heartbeat() const {
-  Heartbeat heartbeat{term_, get_age_ms(replica_.roots.get_last_read_time())};
+  Heartbeat heartbeat{
+      term_, get_age_ms(std::max(replica_.roots.get_last_read_time(), replica_.freshness.get_confirmation_time()))};
+  heartbeat.stored_sequence = stored_sequence_;
+  heartbeat.stored_position = replica_.engine.get_stored_position();
   heartbeat.last_commit_ms = to_milliseconds(log_write_duration_);
   if (writer_ == nullptr) {
     heartbeat.commit_stall_ms = get_age_ms(progress_time_);
   } else if (const std::optional<PendingLogWrite> write = writer_->get_oldest_write()) {
     heartbeat.commit_stall_ms = get_age_ms(std::max(write->start_time, progress_time_));
     heartbeat.commit_bytes = write->byte_count;
+  }
+  if (const std::optional<TimePoint> time = writer_ ? writer_->get_appender().find_stall_time() : std::nullopt) {
+    heartbeat.commit_stall_ms = std::max(heartbeat.commit_stall_ms, get_age_ms(*time));
   }
   if (const std::optional<UploadStall> stall = replica_.errors.find_upload_stall()) {
     heartbeat.checkpoint_stall_ms = get_age_ms(get_current_time() - stall->duration);
@@ -175,12 +190,12 @@ Heartbeat LogPublisher::make_heartbeat() const {
 }
 
 void LogPublisher::send_updates(Subscriber& subscriber) {
-  while (subscriber.next_sequence < end_sequence_ && subscriber.has_capacity()) {
-    // A subscriber that has fallen out of the buffer gets only the newest segment, which shows it the gap.
-    if (end_sequence_ - subscriber.next_sequence > recent_segments_.size())
-      subscriber.next_sequence = end_sequence_ - 1;
-    subscriber.channel->send_message(
-        recent_segments_[recent_segments_.size() - (end_sequence_ - subscriber.next_sequence++)]);
+  const uint64_t end_index = first_index_ + recent_batches_.size();
+  while (subscriber.next_index < end_index && subscriber.has_capacity()) {
+    // A subscriber that has fallen out of the buffer gets only the newest batch, which shows it the gap.
+    if (subscriber.next_index < first_index_) subscriber.next_index = end_index - 1;
+    const RecentBatch& batch = recent_batches_[subscriber.next_index++ - first_index_];
+    if (batch.sequence >= subscriber.first_sequence) subscriber.channel->send_message(batch.bytes);
   }
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (root->version > subscriber.root_version && subscriber.has_capacity()) {

@@ -15,7 +15,7 @@ namespace fstore {
 // The primary's end of the replication streams. It exists from the start of a takeover, so that other candidates hear
 // its heartbeats.
 //
-// Subscribers share one bounded buffer of recent segments. A slow subscriber costs a bounded send queue; once it falls
+// Subscribers share one bounded buffer of recent batches. A slow subscriber costs a bounded send queue; once it falls
 // out of the buffer it sees a gap and catches up from the store.
 class LogPublisher {
  public:
@@ -35,6 +35,8 @@ class LogPublisher {
   CacheCoordinator& get_cache_coordinator() { return coordinator_; }
   void publish_segment(const Segment& segment);
   void record_log_write(Duration duration);
+  // The store has the slots before `sequence`, whose batches have committed on log nodes.
+  void record_stored_sequence(uint64_t sequence) { stored_sequence_ = sequence; }
   [[nodiscard]] TimePoint get_switchover_request_time() const { return switchover_request_time_; }
   void announce_suspended_writes(bool is_stopping);
 
@@ -43,7 +45,8 @@ class LogPublisher {
     std::unique_ptr<Channel> channel;
     std::string address;
     Hello hello;
-    uint64_t next_sequence = StartStream::kNoLog;
+    uint64_t first_sequence = StartStream::kNoLog;
+    uint64_t next_index = 0;  // Counts the batches of the term.
     uint64_t root_version = 0;
     std::optional<CacheCoordinator::Session> cache_session;  // From StartStream on.
     TaskGroup challenge;
@@ -55,6 +58,11 @@ class LogPublisher {
     void send_message(const Message& message) const {
       if (has_capacity() && hello.accepts_message(Message::kType)) channel->send_message(encode_message(message));
     }
+  };
+
+  struct RecentBatch {
+    uint64_t sequence = 0;
+    SharedBytes bytes;
   };
 
   Task<> serve_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message);
@@ -82,8 +90,9 @@ class LogPublisher {
   Duration log_write_duration_{};
   const LogWriter* writer_ = nullptr;
   TermVerifier* verifier_ = nullptr;
-  std::deque<SharedBytes> recent_segments_;
-  uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
+  std::deque<RecentBatch> recent_batches_;
+  uint64_t first_index_ = 0;  // Of recent_batches_.
+  uint64_t stored_sequence_ = 0;
   size_t recent_bytes_ = 0;
   TimePoint probe_time_ = kDistantPast;
   TimePoint switchover_request_time_ = kDistantPast;

@@ -34,12 +34,15 @@ class LogWriter {
   Position append_record(const LogRecord& record);
   // Has the batch of the last appended record, or a later one, sent even if it stays empty, and returns its index.
   uint64_t request_batch();
+  // Called when the appender's limits may have changed.
+  void resume_batches() { state_changed_.notify_all(); }
   // Ends the next batch with a checkpoint cut.
   void request_cut();
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
 
   [[nodiscard]] Position get_appended_position() const { return appended_position_; }
   [[nodiscard]] Position get_sent_position() const { return sent_position_; }
+  [[nodiscard]] const LogAppender& get_appender() const { return appender_; }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] uint64_t get_committed_batch_count() const { return committed_batch_count_; }
   [[nodiscard]] bool has_batches_in_flight() const { return !in_flight_.empty(); }

@@ -25,8 +25,7 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
       term_(leadership.root.root.term),
       publisher_(publisher),
       checkpoint_executor_(checkpoint_executor),
-      appender_(
-          log.open_appender(leadership.log_end, [this](Duration duration) { publisher_.record_log_write(duration); })),
+      appender_(log.open_appender(leadership.log_end, make_appender_callbacks())),
       writer_(*appender_, leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); }}),
@@ -39,6 +38,7 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
   writer_.set_gap_length(leadership.root.root.choose_term_gap_length(leadership.log_end.position, get_wall_time_ms()));
+  feedback_->stored_cuts.skip_cuts(replica_.engine.get_snapshot()->batch_cut_sequence);
   publisher_.start_term(writer_, verifier_);
   // The first segment marks the start of the term even if the store loses or overwrites the seal.
   if (!leadership.predecessor_address.empty()) writer_.request_batch();
@@ -49,9 +49,22 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
   tasks_.spawn(expire_leases(replica_, sequencer_));
   tasks_.spawn(publish_ending_leases(replica_, term_, sequencer_, feedback_->ending_leases));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
-    verifier_.answer_probe(
-        probe, [this](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });
+    verifier_.answer_probe(probe, [this](const ProbeReply& reply) {
+      const Freshness freshness = get_freshness(reply);
+      replica_.freshness.record_confirmation(freshness.servable.time);
+      replica_.engine.certify_freshness(freshness);
+    });
   }));
+}
+
+AppenderCallbacks Primary::make_appender_callbacks() {
+  return {[this](Duration duration) { publisher_.record_log_write(duration); }, [this] { writer_.resume_batches(); },
+          [this](uint64_t sequence, BatchCursor cursor) { feedback_->stored_cuts.add_cut(sequence, cursor); },
+          [this](uint64_t sequence, Position position) {
+            feedback_->stored_cuts.mark_stored(sequence);
+            publisher_.record_stored_sequence(sequence);
+            replica_.engine.note_stored_position(position);
+          }};
 }
 
 void Primary::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
@@ -70,11 +83,13 @@ Task<> Primary::decide_writes_in_flight() {
   if (!sequencer_.has_unanswered_writes()) co_return;
   const TimePoint deadline = get_current_time() + options_.write_timeout;
   TaskGroup tasks;
-  Future<uint64_t> batch_count = tasks.spawn(appender_->find_final_batch_count(writer_.get_committed_batch_count()));
+  Future<std::optional<uint64_t>> batch_count =
+      tasks.spawn(appender_->find_final_batch_count(writer_.get_committed_batch_count()));
   co_await batch_count.wait_until_ready(deadline);
-  if (!batch_count.is_ready()) co_return;
+  const std::optional<uint64_t> final_count = batch_count.is_ready() ? batch_count.take_value() : std::nullopt;
+  if (!final_count) co_return;
   record_rare_branch("writes in flight decided by the seal");
-  final_batch_count_ = batch_count.take_value();
+  final_batch_count_ = *final_count;
   while (writer_.get_committed_batch_count() < final_batch_count_ && get_current_time() < deadline) {
     co_await sleep_for(kCutPollInterval);
   }
@@ -110,9 +125,10 @@ Task<> Primary::schedule_cuts() {
     // Until a term has a checkpoint, every cold start reads the seals before it, one after the other.
     const bool is_term_uncut = last_cut.next_slot.term < term_;
     const bool is_busy = writer_.has_uncommitted_cut() ||
-                         last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
+                         (last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor() &&
+                          !feedback_->stored_cuts.is_skipped(last_cut.next_slot.sequence));
     const bool is_idle = writer_.get_appended_position() == last_cut.position &&
-                         snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
+                         snapshot->get_end_sequence() == last_cut.next_slot.sequence;
     if (is_busy || (is_idle && !is_term_uncut)) continue;
     // An export waits for a checkpoint that has its lease, which reserved a block of table ids.
     const bool has_new_lease =

@@ -33,6 +33,8 @@ class Primary {
   [[nodiscard]] bool is_log_tail_full() const;
   // Commits a segment, even an empty one.
   void advance_log() { writer_.request_batch(); }
+  // Resumes once the store has every write, and later ones commit there too.
+  Task<> move_log_to_store() { return appender_->move_to_store(); }
   // Resumes when another node has taken over.
   Task<> wait_until_deposed() { co_await deposed_.wait_for_change(0); }
   // May follow that. It tries for up to the write timeout to learn which writes precede the successor's seal.
@@ -41,6 +43,7 @@ class Primary {
   std::vector<ClientWrite> step_down();
 
  private:
+  AppenderCallbacks make_appender_callbacks();
   Task<> prepare_commit(std::shared_ptr<const Segment> segment);
   void commit_segment(const Segment& segment);
   Task<> schedule_cuts();

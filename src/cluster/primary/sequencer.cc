@@ -294,7 +294,7 @@ const TableNames* Sequencer::find_batch_names() const {
 }
 
 Task<> Sequencer::release_checkpointed_overlay() {
-  Signal& published = replica_.engine.get_publication_signal();
+  Signal& published = replica_.engine.get_checkpoint_signal();
   for (uint64_t checkpoint_id = 0;;) {
     const uint64_t generation = published.get_generation();
     const Checkpoint checkpoint = replica_.engine.get_snapshot()->checkpoint;

@@ -22,8 +22,9 @@ TermVerifier::TermVerifier(ErrorReporter& errors, LogAppender& appender, const L
 
 void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
   if (waiting_.size() == kMaxWaitingProbeCount) waiting_.clear();  // Newer probes prove more.
-  waiting_.push_back(
-      {{probe.send_time, writer_.get_committed_position(), writer_.get_sent_position()}, std::move(send_reply)});
+  waiting_.push_back({{probe.send_time, writer_.get_committed_position(),
+                       appender_.find_visible_position().value_or(writer_.get_sent_position())},
+                      std::move(send_reply)});
   has_urgent_probe_ |= probe.is_urgent;
   probe_arrived_.notify_all();
 }
@@ -31,7 +32,7 @@ void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
 Task<> TermVerifier::start_confirmations() {
   for (TimePoint last_start_time = kDistantPast;;) {
     co_await confirmations_.wait_for_task_count(kMaxConcurrentConfirmationCount - 1);
-    const Duration urgent_spacing = confirmations_.get_task_count() == 0 ? 0ms : kUrgentSpacing;
+    const Duration urgent_spacing = pending_count_ == 0 ? 0ms : kUrgentSpacing;
     const TimePoint due_time = last_start_time + (has_urgent_probe_ ? urgent_spacing : kPeriodicSpacing);
     if (waiting_.empty() || get_current_time() < due_time) {
       co_await probe_arrived_.wait(waiting_.empty() ? kNoDeadline : due_time);
@@ -44,7 +45,9 @@ Task<> TermVerifier::start_confirmations() {
 }
 
 Task<> TermVerifier::verify_term(std::vector<WaitingProbe> probes) {
+  ++pending_count_;
   const Result<bool> is_current = co_await appender_.confirm_term();
+  if (--pending_count_ == 0 && is_current == true && has_urgent_probe_) probe_arrived_.notify_all();
   if (!is_current) co_return errors_.report_error("verifying the term", is_current.error());
   if (!*is_current) co_return record_rare_branch("deposed primary refused to certify freshness");
   for (WaitingProbe& probe : probes) probe.send_reply(probe.reply);

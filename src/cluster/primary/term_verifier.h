@@ -33,6 +33,7 @@ class TermVerifier {
   const LogWriter& writer_;
   std::vector<WaitingProbe> waiting_;
   bool has_urgent_probe_ = false;
+  size_t pending_count_ = 0;  // Of the confirmations.
   Signal probe_arrived_;
   TaskGroup confirmations_;
   TaskGroup tasks_;

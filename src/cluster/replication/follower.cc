@@ -71,7 +71,7 @@ Task<> Follower::fall_back_to_store() {
       const LogEnd log_end = end.take_value();
       proof_time = log_end.time;
       if (std::exchange(free_slot, log_end.free_slot) != log_end.free_slot) advance_time = proof_time;
-      replica_.engine.certify_freshness(log_end.get_freshness());
+      if (log_end.is_proof) replica_.engine.certify_freshness(log_end.get_freshness());
     }
     replica_.errors.mark_started();
     // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.

@@ -2,7 +2,9 @@
 
 namespace fstore {
 namespace {
-constexpr Duration kMinProbeSpacing = 1ms;
+// Probes follow each other at the pace of their replies, within these limits.
+constexpr Duration kMinProbeSpacing = 200us;
+constexpr Duration kMaxProbeSpacing = 1ms;
 }  // namespace
 
 void FreshnessSchedule::request_proof(TimePoint time) {
@@ -11,8 +13,13 @@ void FreshnessSchedule::request_proof(TimePoint time) {
   }
 }
 
+void FreshnessSchedule::record_confirmation(TimePoint time) {
+  confirmation_time_ = time;
+  confirmation_duration_ = get_current_time() - time;
+}
+
 Task<bool> FreshnessSchedule::wait_until_due(TimePoint previous_time, Duration interval) {
-  co_await sleep_until(previous_time + kMinProbeSpacing);
+  co_await sleep_until(previous_time + std::clamp(confirmation_duration_.load(), kMinProbeSpacing, kMaxProbeSpacing));
   while (true) {
     const uint64_t generation = requested_.get_generation();
     if (requested_time_.load() > previous_time) co_return true;

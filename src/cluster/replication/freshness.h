@@ -31,7 +31,7 @@ class FreshnessSchedule {
 
   // These four are thread-safe. A verified primary has confirmed its term after get_confirmation_time().
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
-  void record_confirmation(TimePoint time) { confirmation_time_ = time; }
+  void record_confirmation(TimePoint time);
   // True if a verified node has reported a term after `term`, later than `time`.
   [[nodiscard]] bool has_reported_successor(Term term, TimePoint time) const {
     return reported_term_ > term && report_time_.load() > time;
@@ -46,6 +46,7 @@ class FreshnessSchedule {
   std::atomic<Term> reported_term_ = 0;
   std::atomic<TimePoint> report_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
+  std::atomic<Duration> confirmation_duration_ = kProbeInterval;  // Of the last one.
   std::atomic<TimePoint> requested_time_ = kDistantPast;
   Signal requested_;
 };

@@ -6,6 +6,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,12 +18,15 @@
 
 namespace fstore {
 
-// The proof that the log was applied to its end as of `time`.
+// The stored log was applied to its end as of `time`.
 struct LogEnd {
   TimePoint time;
   Position position = 0;
-  LogSlot free_slot;   // Where the stored log continues.
-  Term root_term = 0;  // From a read of the root after `time`.
+  LogSlot free_slot;         // Where the stored log continues.
+  Term root_term = 0;        // From a read of the root after `time`.
+  LogGeneration generation;  // From the same read.
+  // It is a proof of freshness only if no generation was open, since log nodes commit ahead of the store.
+  bool is_proof = true;
 
   [[nodiscard]] Freshness get_freshness() const { return {{time, position}, {time, position}}; }
 };
@@ -43,7 +47,7 @@ struct SealRequest {
   absl::AnyInvocable<Task<>()> wait_for_verified_claim;
   // Called when the known end of the log has advanced, never for a retry. Other nodes replace a node whose takeover
   // makes no progress.
-  absl::AnyInvocable<void()> on_progress;
+  std::function<void()> on_progress;
 };
 
 struct BatchLimits {
@@ -59,20 +63,36 @@ struct AppendedBatch {
   Task<bool> commit;
 };
 
+struct AppenderCallbacks {
+  absl::AnyInvocable<void(Duration)> on_upload;  // With the duration of each write to the store.
+  Callback on_resume;                            // LogAppender::get_limits() allows batches again.
+  // These two are only for batches that commit before they are stored. The first precedes the commit of a cut that ends
+  // before `sequence`. The second reports that the store has the slots before `sequence`, which end at `position`.
+  absl::AnyInvocable<void(uint64_t sequence, BatchCursor cursor)> on_cut;
+  absl::AnyInvocable<void(uint64_t sequence, Position position)> on_stored;
+};
+
 // The primary's access to the log, for one term. It outlives the tasks that it returns.
 class LogAppender {
  public:
   virtual ~LogAppender() = default;
 
-  // The result may change whenever a batch commits.
+  // The result may change at any time. No batch is appended while it allows none.
   [[nodiscard]] virtual BatchLimits get_limits() const = 0;
   // Sets the `database_id`, `slot` and `in_flight_count` of `header`.
   virtual AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) = 0;
   // Returns true if, at some time after the call, no successor could have committed anything.
   virtual Task<Result<bool>> confirm_term() = 0;
   // After the term has ended. Returns the number of its batches that are part of the log, and lets their commits
-  // finish. The first `committed_count` are known to be. It does not resume while the number is unknown.
-  virtual Task<uint64_t> find_final_batch_count(uint64_t committed_count) = 0;
+  // finish. The first `committed_count` are known to be. It does not resume while the number is unknown, and returns
+  // nothing if it cannot be found.
+  virtual Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) = 0;
+  // The highest position that a node can have applied, unless that is the end of the last batch.
+  [[nodiscard]] virtual std::optional<Position> find_visible_position() const { return std::nullopt; }
+  // Since when work apart from the commits has been stalled. It may be in the future.
+  [[nodiscard]] virtual std::optional<TimePoint> find_stall_time() const { return std::nullopt; }
+  // Resumes once the store has every batch, and all later ones commit there.
+  virtual Task<> move_to_store() { co_return; }
 };
 
 // One per node, used on the control executor.
@@ -80,21 +100,24 @@ class Log {
  public:
   virtual ~Log() = default;
 
-  // Applies the log up to its end. Retries until it succeeds, and calls `on_failure`, which may be null, after each
-  // failed attempt. Calls may overlap. Requires that a root has been seen.
+  // Applies the stored log up to its end. Retries until it succeeds, and calls `on_failure`, which may be null, after
+  // each failed attempt. Calls may overlap. Requires that a root has been seen.
   virtual Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) = 0;
   Task<LogEnd> catch_up() { return catch_up(nullptr); }
   // True once the applied log is known to continue in `term`, so that the stream of its primary may be used.
   [[nodiscard]] virtual bool has_reached_term(Term term) const = 0;
   // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
   virtual void note_started_term(Term term) = 0;
+  // The primary of the term of `slot` has stored all earlier slots.
+  virtual void note_stored_slot(LogSlot slot) = 0;
 
+  // Fails if seal_earlier_terms() would have to wait for other processes than the store. It changes nothing.
+  virtual Task<Status> check_takeover() = 0;
   // Stops the primaries of all terms before the claimed one from committing, and applies everything that they have
   // committed. Retries until it succeeds, or fails with kPreconditionFailed because another node has taken over.
   virtual Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) = 0;
-  // `end` is the result of seal_earlier_terms(). `on_upload` receives the duration of each write to the store.
-  virtual std::unique_ptr<LogAppender> open_appender(const LogEnd& end,
-                                                     absl::AnyInvocable<void(Duration)> on_upload) = 0;
+  // `end` is the result of seal_earlier_terms().
+  virtual std::unique_ptr<LogAppender> open_appender(const LogEnd& end, AppenderCallbacks callbacks) = 0;
 };
 
 }  // namespace fstore

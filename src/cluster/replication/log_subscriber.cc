@@ -177,7 +177,9 @@ void LogSubscriber::handle_message(Stream& stream, const Heartbeat& heartbeat) {
   if (verifier_.is_confirmed()) contact_.confirmed_heartbeat_time = contact_.heartbeat_time;
   contact_.heartbeat = heartbeat;
   contact_.exit_time.reset();
-  if (!stream.is_verified) contact_.heartbeat.read_key.clear();
+  if (!stream.is_verified) return contact_.heartbeat.read_key.clear();
+  replica_.engine.note_stored_position(heartbeat.stored_position);
+  log_.note_stored_slot({heartbeat.term, heartbeat.stored_sequence});
 }
 
 void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspension) {
@@ -196,7 +198,12 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   replica_.freshness.record_confirmation(contact_.answered_probe_time);
   contact_.sent_position = reply.sent_position;
   log_.note_started_term(stream.term);
-  if (log_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
+  if (!log_.has_reached_term(stream.term)) return;
+  // After an accepted loss of log nodes, this node may have applied batches that the new term lacks.
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  if (snapshot && snapshot->point.next_slot.term < stream.term && snapshot->point.position > reply.sent_position)
+    return;
+  replica_.engine.certify_freshness(get_freshness(reply));
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {

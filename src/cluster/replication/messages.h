@@ -88,6 +88,9 @@ struct Heartbeat {
   uint64_t read_length = 0;  // 0 for the whole object.
   uint64_t first_read_age_ms = 0;
   uint64_t last_read_age_ms = 0;
+  // With log nodes, the store has the slots before this sequence, which end at this position.
+  uint64_t stored_sequence = 0;
+  Position stored_position = 0;
 
   static bool is_reportable_key(std::string_view key) {
     return parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
@@ -95,7 +98,8 @@ struct Heartbeat {
   static void visit_fields(auto& self, auto& archive) {
     archive(self.term, self.confirmation_age_ms, self.commit_stall_ms, self.commit_bytes, self.unused,
             self.last_commit_ms, self.checkpoint_stall_ms, self.checkpoint_bytes, self.read_key, self.read_offset,
-            self.read_length, self.first_read_age_ms, self.last_read_age_ms);
+            self.read_length, self.first_read_age_ms, self.last_read_age_ms, self.stored_sequence,
+            self.stored_position);
   }
 };
 
@@ -107,12 +111,12 @@ struct Probe {
   static void visit_fields(auto& self, auto& archive) { archive(self.send_time, self.is_urgent); }
 };
 
-// The primary's positions when the probe arrived. It is sent after a later read of the root showed the same term.
+// The primary's positions when the probe arrived. It is sent once the log has confirmed the term after that.
 struct ProbeReply {
   static constexpr MessageType kType = MessageType::kProbeReply;
   uint64_t send_time = 0;
   Position committed_position = 0;
-  Position sent_position = 0;  // Includes segments in flight, which a follower may read from the store at any time.
+  Position sent_position = 0;  // Includes the segments in flight that a follower may read from the store at any time.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.send_time, self.committed_position, self.sent_position);

@@ -12,7 +12,9 @@ Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segm
 }
 
 Status apply_segment(const Replica& replica, const Segment& segment) {
-  return replica.engine.apply_segment(segment).map([&] { replica.recent_segments.add_segment(segment); });
+  return replica.engine.apply_segment(segment).map([&] {
+    if (!segment.header.is_partial) replica.recent_segments.add_segment(segment);
+  });
 }
 
 Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes) {

@@ -20,6 +20,7 @@ constexpr size_t kMaxWindow = 512;
 // Shared by all parallel requests but the first. A segment that exceeds its share is requested again with a larger one.
 constexpr size_t kWindowBytes = 80 * kMiB;
 constexpr int kMaxCorruptReadCount = 3;
+constexpr std::string_view kRemedy = "; put it back, or run fstore repair";
 
 struct SegmentRequest {
   TimePoint time;
@@ -100,6 +101,22 @@ bool LogTailer::has_reached_term(Term term) const {
   return std::max(point.next_slot.term, last_free_slot_.term) >= term;
 }
 
+void LogTailer::note_stored_slot(LogSlot slot) {
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  if (!snapshot || snapshot->point.next_slot.term != slot.term || slot.sequence == 0) return;
+  stored_end_ = std::max(stored_end_, std::min(slot, snapshot->point.next_slot));
+}
+
+LogSlot LogTailer::get_stored_end() const {
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  const LogSlot applied_slot = snapshot->point.next_slot;
+  if (snapshot->tip == LogTip::kStored) return applied_slot;
+  const LogSlot end = std::max(stored_end_, snapshot->checkpoint.point.next_slot);
+  // The successor of this term may have stored the applied batches in its own slots.
+  const LogSlot floor_slot = replica_.roots.get_newest_root()->checkpoint.point.next_slot;
+  return floor_slot.term > applied_slot.term ? end : std::max(end, std::min(floor_slot, applied_slot));
+}
+
 // If the store has lost the last segments of a term, a successor reuses their sequences.
 Status LogTailer::check_divergence(const Root& root) const {
   const LogPoint applied = replica_.engine.get_snapshot()->point;
@@ -119,6 +136,7 @@ Status LogTailer::check_divergence(const Root& root) const {
 Task<Result<LogEnd>> LogTailer::find_log_end(LogEndHints hints, std::optional<LogListing>& last_listing) {
   const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
   const Term started_term = started_term_;
+  const uint64_t applied_end_sequence = replica_.engine.get_snapshot()->get_end_sequence();
   TaskGroup tasks;
   std::optional<Future<Result<EmptySlot>>> concurrent_read;
   Result<EmptySlot> empty;
@@ -138,8 +156,8 @@ Task<Result<LogEnd>> LogTailer::find_log_end(LogEndHints hints, std::optional<Lo
     listing = tasks.spawn(
         LogListing::list_from(replica_.store, *earlier_root, empty->slot, last_listing ? &*last_listing : nullptr));
   }
-  const Result<Term> root_term = co_await confirm_empty_slot(*empty, earlier_root);
-  FSTORE_CO_RETURN_IF_ERROR(root_term);
+  const Result<Root> root = co_await confirm_empty_slot(*empty, earlier_root);
+  FSTORE_CO_RETURN_IF_ERROR(root);
   if (concurrent_read && (co_await *concurrent_read).map([](EmptySlot found) { return found.slot; }) != empty->slot) {
     co_return make_error(ErrorCode::kPreconditionFailed, "'{}' was not found empty", get_log_key(empty->slot));
   }
@@ -150,22 +168,30 @@ Task<Result<LogEnd>> LogTailer::find_log_end(LogEndHints hints, std::optional<Lo
     if (status) status = co_await apply_listed_segments(*last_listing, empty->slot);
   }
   if (status && empty->slot.term < started_term) {
-    status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
-                        get_log_key(empty->slot), started_term);
+    status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started{}",
+                        get_log_key(empty->slot), started_term, kRemedy);
+  }
+  const bool is_proof = !root->has_open_generation(replica_.store.get_location()) &&
+                        root->generation.serial == earlier_root->generation.serial;
+  if (status && is_proof && get_stored_end().sequence < applied_end_sequence) {
+    status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although this node has applied its writes{}",
+                        get_log_key(empty->slot), kRemedy);
   }
   has_listing_failed_ = !status && status.error().code != ErrorCode::kPreconditionFailed;
   if (has_listing_failed_) replica_.freshness.clear_poll_time();
   FSTORE_CO_RETURN_IF_ERROR(status);
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
-  co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, *root_term};
+  co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position,
+                   empty->slot,         root->term,
+                   root->generation,    is_proof};
 }
 
 Task<Result<LogTailer::EmptySlot>> LogTailer::find_empty_slot() {
-  const LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
+  const LogSlot slot = get_stored_end();
   return apply_segments(slot.sequence == last_free_slot_.sequence ? std::max(slot, last_free_slot_) : slot);
 }
 
-Task<Result<Term>> LogTailer::confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root) {
+Task<Result<Root>> LogTailer::confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root) {
   const uint64_t sequence = empty.slot.sequence;
   const Result<StoredRoot> stored = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
@@ -173,14 +199,18 @@ Task<Result<Term>> LogTailer::confirm_empty_slot(EmptySlot empty, std::shared_pt
   if (sequence < stored->root.get_log_floor()) {
     // The segment exists by now. It was collected only if it had been written before the request.
     record_rare_branch("empty slot below the log floor");
-    if (sequence < earlier_root->get_log_floor()) replica_.adopter.report_missing_segment(sequence);
+    if (sequence < earlier_root->get_log_floor()) {
+      const bool is_next = get_stored_end().sequence == sequence;  // The applied batches may be ahead of it.
+      replica_.adopter.report_missing_segment(is_next ? replica_.engine.get_snapshot()->point.next_slot.sequence
+                                                      : sequence);
+    }
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
   if (stored->root.term > std::max(earlier_root->term, empty.slot.term)) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the slots of term {} have not been read", stored->root.term);
   }
   if (!has_listing_failed_) replica_.freshness.record_poll(empty.request_time);
-  co_return stored->root.term;
+  co_return stored->root;
 }
 
 Task<Status> LogTailer::wait_for_listing(Future<Result<LogListing>>& listing, Term term) {
@@ -193,7 +223,7 @@ Task<Status> LogTailer::wait_for_listing(Future<Result<LogListing>>& listing, Te
 
 Task<Status> LogTailer::wait_for_skipped_slots(const LogListing& listing, Term term) {
   while (true) {
-    const LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
+    const LogSlot slot = get_stored_end();
     if (!listing.is_skipped(slot)) co_return Status();
     if (!listing.should_wait_at(slot)) {
       co_return make_error(ErrorCode::kPreconditionFailed, "the listing starts after sequence {}", slot.sequence);
@@ -244,7 +274,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const
   while (true) {
     const size_t window = std::min(max_window, std::max(window_, 2 * segment_count));
     // Segments that the stream has delivered meanwhile are not downloaded.
-    const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
+    const LogSlot applied_slot = get_stored_end();
     if (requests.empty() && applied_slot.sequence > slot.sequence) slot = applied_slot;
     if (!is_required(0)) co_return EmptySlot{slot};
     if (requests.empty()) requests.push_back(start_request(0));
@@ -285,9 +315,11 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const
       continue;
     }
     if (!status)
-      co_return make_error(status.error().code, "object '{}': {}", get_log_key(slot), status.error().message);
+      co_return make_error(status.error().code, "object '{}': {}{}", get_log_key(slot), status.error().message,
+                           status.error().code == ErrorCode::kCorrupt ? kRemedy : "");
     requests.pop_front();
     ++slot.sequence;
+    stored_end_ = std::max(stored_end_, slot);
     ++segment_count;
     max_window = std::clamp(kWindowBytes / object->body->size(), kMinWindow, kMaxWindow);
     if (max_window < kMaxWindow) last_large_segment_bytes = object->body->size();

@@ -27,10 +27,13 @@ class LogTailer {
  public:
   explicit LogTailer(const Replica& replica) : replica_(replica) {}
 
-  // These three implement those of Log.
+  // These four implement those of Log.
   Task<LogEnd> catch_up(LogEndHints hints, absl::AnyInvocable<void()> on_failure = nullptr);
   [[nodiscard]] bool has_reached_term(Term term) const;
   void note_started_term(Term term) { started_term_ = std::max(started_term_, term); }
+  void note_stored_slot(LogSlot slot);
+  // Follows the last applied segment that is known to be in the store. Batches of log nodes may be applied beyond it.
+  [[nodiscard]] LogSlot get_stored_end() const;
   // Lets the next catch_up() read in one round trip what a busy primary had stored but not yet streamed.
   void expect_segments_in_flight() { window_ = std::max(window_, kMaxSegmentsInFlight / 2); }
 
@@ -43,8 +46,8 @@ class LogTailer {
   // `last_listing` is passed from each attempt to the next.
   Task<Result<LogEnd>> find_log_end(LogEndHints hints, std::optional<LogListing>& last_listing);
   Task<Result<EmptySlot>> find_empty_slot();
-  // Reads the root after `empty` was found, and returns its term. `earlier_root` was known before that.
-  Task<Result<Term>> confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root);
+  // Reads the root after `empty` was found, and returns it. `earlier_root` was known before that.
+  Task<Result<Root>> confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root);
   // Both go on reading the log meanwhile, and fail like poll_log().
   Task<Status> wait_for_listing(Future<Result<LogListing>>& listing, Term term);
   Task<Status> wait_for_skipped_slots(const LogListing& listing, Term term);
@@ -61,6 +64,7 @@ class LogTailer {
   Term started_term_ = 0;
   bool has_listing_failed_ = false;
   LogSlot last_free_slot_;          // Avoids rereading the seals before it.
+  LogSlot stored_end_;              // Follows a segment that is both stored and applied.
   size_t window_ = kInitialWindow;  // Parallel requests; follows the number of segments found per call.
 };
 

@@ -68,7 +68,7 @@ Task<Result<bool>> StoreAppender::confirm_term() {
   co_return stored->root.term == first_slot_.term;
 }
 
-Task<uint64_t> StoreAppender::find_final_batch_count(uint64_t committed_count) {
+Task<std::optional<uint64_t>> StoreAppender::find_final_batch_count(uint64_t committed_count) {
   LogSlot slot{first_slot_.term, first_slot_.sequence + committed_count};
   while (true) {
     const Result<StoredObject> object =

@@ -18,7 +18,7 @@ class StoreAppender final : public LogAppender {
   [[nodiscard]] BatchLimits get_limits() const override;
   AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) override;
   Task<Result<bool>> confirm_term() override;
-  Task<uint64_t> find_final_batch_count(uint64_t committed_count) override;
+  Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override;
 
  private:
   Task<bool> commit_segment(SegmentUploader::Upload upload);

@@ -1,6 +1,5 @@
 #include "cluster/store_log/store_log.h"
 
-#include "cluster/store_log/store_appender.h"
 #include "cluster/store_log/tail_recovery.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
@@ -28,7 +27,10 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   const bool has_reported_end =
       request.reported_end && snapshot && snapshot->point.position >= request.reported_end->position;
-  if (!request.is_duplicate && !has_reported_end) recovery.query_nodes(request.predecessor_address);
+  // Nodes are ahead of the store while a generation is open, whose members have what the store may have lost.
+  if (!request.is_duplicate && !has_reported_end && !claim.generation.is_open()) {
+    recovery.query_nodes(request.predecessor_address);
+  }
 
   tailer_.expect_segments_in_flight();
   LogEndHints hints{request.reported_end};
@@ -42,7 +44,7 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
       newest_slot = slot;
       request.on_progress();
     }
-    if (replica_.engine.get_snapshot()->point.next_slot.sequence > slot.sequence) continue;
+    if (tailer_.get_stored_end().sequence > slot.sequence) continue;
     // The free slot of an outdated root may have been collected.
     co_await request.wait_for_verified_claim();
     if (const Term root_term = replica_.roots.get_newest_root()->term; root_term > claim.term) {
@@ -58,7 +60,12 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
                               fmt::format("a PUT found '{}' filled, and a GET found it free", get_log_key(slot))});
       co_await backoff.sleep();
     }
-    if (const Result<bool> may_seal = co_await recovery.restore_segments(slot); may_seal != true) {
+    Result<bool> may_seal = co_await recovery.restore_segments(slot);
+    if (may_seal == true && end.generation.is_open() && slot.sequence < end.generation.first_sequence) {
+      may_seal = make_error(ErrorCode::kCorrupt, "object '{}' is missing; put it back, or run fstore repair",
+                            get_log_key(slot));
+    }
+    if (may_seal != true) {
       if (!may_seal) replica_.errors.report_error("sealing the log", may_seal.error());
       co_await backoff.sleep();
       continue;
@@ -94,11 +101,6 @@ Task<Result<LogEnd>> StoreLog::write_position_gap(Root claim, LogEnd end) {
     }
   }
   co_return end;
-}
-
-std::unique_ptr<LogAppender> StoreLog::open_appender(const LogEnd& end, absl::AnyInvocable<void(Duration)> on_upload) {
-  return std::make_unique<StoreAppender>(replica_.store, replica_.roots, replica_.errors, end.free_slot,
-                                         std::move(on_upload));
 }
 
 }  // namespace fstore

@@ -5,8 +5,8 @@
 
 namespace fstore {
 
-// The log whose batches commit as segments in the store.
-class StoreLog final : public Log {
+// Reads and seals the log's segments in the store.
+class StoreLog : public Log {
  public:
   StoreLog(const Replica& replica, Transport& transport) : replica_(replica), transport_(transport), tailer_(replica) {}
 
@@ -16,10 +16,10 @@ class StoreLog final : public Log {
   }
   [[nodiscard]] bool has_reached_term(Term term) const override { return tailer_.has_reached_term(term); }
   void note_started_term(Term term) override { tailer_.note_started_term(term); }
+  void note_stored_slot(LogSlot slot) override { tailer_.note_stored_slot(slot); }
   // It stores a seal in the first free slot of each earlier term. A read of the root after the last seal shows that no
   // newer primary can have collected the sealed slots.
   Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
-  std::unique_ptr<LogAppender> open_appender(const LogEnd& end, absl::AnyInvocable<void(Duration)> on_upload) override;
 
  private:
   [[nodiscard]] Status check_claim_is_newest(const Root& claim, const LogEnd& end) const;

@@ -28,6 +28,28 @@ void attach_reached_bounds(std::deque<PositionBound>& pending, Position position
   });
 }
 
+enum class Order : uint8_t { kApplied, kNext, kAhead, kDiverged };
+
+Order compare_with_log(const Segment& segment, const Snapshot& snapshot, const std::vector<CopyOrigin>& origins) {
+  const SegmentHeader& header = segment.header;
+  const Position position = snapshot.point.position;
+  const uint64_t sequence = snapshot.point.next_slot.sequence;
+  // A takeover stores the applied batches under their sequences, unless it has lost some.
+  const bool is_stored_tip =
+      snapshot.tip == LogTip::kClosedBatch && !header.is_partial && header.slot.sequence + 1 == sequence;
+  if (is_stored_tip && segment.get_end_position() != position) return Order::kDiverged;
+  if (header.slot.sequence < sequence) return Order::kApplied;
+  if (header.slot.sequence > sequence) {
+    const bool is_next = header.closes_previous && header.slot.sequence == sequence + 1;
+    return is_next && header.get_gap_start() == position ? Order::kNext : Order::kAhead;
+  }
+  if (continues_at(origins, position, header)) return Order::kNext;
+  if (header.is_partial) return segment.get_end_position() <= position ? Order::kApplied : Order::kAhead;
+  const bool is_partly_applied = snapshot.tip == LogTip::kOpenBatch && header.previous_position < position &&
+                                 position <= segment.get_end_position();
+  return is_partly_applied ? Order::kNext : Order::kDiverged;
+}
+
 }  // namespace
 
 std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
@@ -62,6 +84,8 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
   lock.unlock();
   finish_publication(std::move(previous));
+  note_stored_position(catalog.checkpoint.point.position);
+  checkpoint_changed_.notify_all();
   return true;
 }
 
@@ -73,42 +97,61 @@ void Engine::set_origins(const std::vector<CopyOrigin>& origins) {
 
 Status Engine::apply_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
-  MutexLock lock(writer_mutex_);
-  if (!current_ || header.slot.sequence > current_->point.next_slot.sequence) {
-    return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
-  }
-  if (header.slot.sequence < current_->point.next_slot.sequence) return {};
-  if (!continues_at(*origins_, current_->point.position, header)) {
-    return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
-                      header.get_gap_start(), current_->point.position);
-  }
+  for (bool is_applied = false; !is_applied;) {
+    MutexLock lock(writer_mutex_);
+    const Order order = current_ ? compare_with_log(segment, *current_, *origins_) : Order::kAhead;
+    if (order == Order::kAhead) {
+      return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
+    }
+    if (order == Order::kDiverged) {
+      return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
+                        header.get_gap_start(), current_->point.position);
+    }
+    if (order == Order::kApplied) break;
 
-  // The application ends within this call, so it need not own the segment.
-  if (!application_)
-    application_.emplace(std::shared_ptr<const Segment>(std::shared_ptr<void>(), &segment), *current_, nullptr);
+    // The application ends within this call, so it need not own the segment.
+    if (!application_)
+      application_.emplace(std::shared_ptr<const Segment>(std::shared_ptr<void>(), &segment), *current_, nullptr);
+    // Another caller may have staged a batch of this segment, or the segment of this batch.
+    const Segment& staged = application_->get_segment();
+    const bool has_cut = staged.header.ends_with_cut;
+    is_applied = staged.header.slot.sequence == header.slot.sequence && staged.header.is_partial == header.is_partial &&
+                 staged.get_end_position() == segment.get_end_position() && has_cut == header.ends_with_cut;
+    std::shared_ptr<const Snapshot> previous = finish_application();
+    lock.unlock();
+    finish_publication(std::move(previous));
+    if (has_cut) checkpoint_changed_.notify_all();
+  }
+  if (!header.is_partial) note_stored_position(segment.get_end_position());
+  return {};
+}
+
+std::shared_ptr<const Snapshot> Engine::finish_application() {
+  FSTORE_CHECK(application_);
+  const Segment& segment = application_->get_segment();
   application_->apply_slice(*current_, *active_memtable_, SIZE_MAX);
   std::shared_ptr<Snapshot> next = application_->finish_snapshot(*current_);
-  application_.reset();
-  if (header.ends_with_cut) {
+  if (segment.header.ends_with_cut) {
     active_memtable_->freeze(next->point);
     start_memtable(*next);
   }
   applied_log_bytes_ += segment.bytes->size();
-  std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
-  lock.unlock();
-  finish_publication(std::move(previous));
-  return {};
+  application_.reset();
+  return publish_snapshot(std::move(next));
 }
 
 bool Engine::stage_segment_slice(const std::shared_ptr<const Segment>& segment, const TableNames* names,
                                  size_t max_cost) {
   const MutexLock lock(writer_mutex_);
-  if (!current_ || segment->header.slot.sequence != current_->point.next_slot.sequence ||
-      segment->header.get_gap_start() != current_->point.position) {
-    return true;
-  }
+  if (!current_ || compare_with_log(*segment, *current_, *origins_) != Order::kNext) return true;
   if (!application_) application_.emplace(segment, *current_, names);
   return application_->apply_slice(*current_, *active_memtable_, max_cost);
+}
+
+void Engine::note_stored_position(Position position) {
+  for (Position known = stored_position_; known < position;) {
+    if (stored_position_.compare_exchange_weak(known, position)) return;
+  }
 }
 
 void Engine::certify_freshness(const Freshness& freshness) {
@@ -163,6 +206,8 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     }
 
     next->point = current_->point;
+    next->tip = current_->tip;
+    next->batch_cut_sequence = current_->batch_cut_sequence;
     next->names = current_->names;
     next->handles = std::move(plan.handles);
     next->leases = current_->leases;
@@ -178,6 +223,8 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     const TimePoint unlock_time = clock_.get_time();
     lock.unlock();
     finish_publication(std::move(previous));
+    note_stored_position(plan.checkpoint.point.position);
+    checkpoint_changed_.notify_all();
     statistics_.record_adoption(earlier_lock_time + (unlock_time - lock_time), plan.replaced_handle_count,
                                 plan.was_rebased);
     return {};

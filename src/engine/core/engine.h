@@ -28,6 +28,8 @@ class Engine {
   [[nodiscard]] const Snapshot* get_readable_snapshot() const { return readable_; }
   // Notified after each publication of a snapshot.
   Signal& get_publication_signal() { return published_; }
+  // Notified only after those that have another checkpoint or a new cut, which are far rarer.
+  Signal& get_checkpoint_signal() { return checkpoint_changed_; }
 
   // For the node's own components. Null before the first restart_from_checkpoint().
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const;
@@ -38,12 +40,16 @@ class Engine {
   // Replaces the whole state with a complete catalog, unless the log is already applied up to its checkpoint.
   bool restart_from_checkpoint(const Catalog& catalog);
 
-  // Applies a committed segment if it is the next one, and ignores one that is applied already.
+  // Applies a committed segment or batch as far as it continues the log, and ignores what is applied already.
   // Fails with kPreconditionFailed if earlier segments are missing.
   Status apply_segment(const Segment& segment);
   // Does a slice of the work of apply_segment() in advance, and returns true once none is left. The progress is kept
   // for any caller. A primary passes the `names` after the segment, which it has from validating the records.
   bool stage_segment_slice(const std::shared_ptr<const Segment>& segment, const TableNames* names, size_t max_cost);
+
+  // The store is known to have the log up to this position.
+  [[nodiscard]] Position get_stored_position() const { return stored_position_; }
+  void note_stored_position(Position position);
 
   // Each bound is attached to snapshots once its position is applied.
   void certify_freshness(const Freshness& freshness);
@@ -63,6 +69,8 @@ class Engine {
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
+  // Returns the previous snapshot, like publish_snapshot().
+  std::shared_ptr<const Snapshot> finish_application() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   void start_memtable(Snapshot& snapshot) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   // Returns the previous snapshot, which the caller passes to finish_publication() once it has released the lock.
   [[nodiscard]] std::shared_ptr<const Snapshot> publish_snapshot(std::shared_ptr<Snapshot> snapshot)
@@ -86,6 +94,8 @@ class Engine {
   std::deque<PositionBound> pending_servable_ ABSL_GUARDED_BY(writer_mutex_);
 
   Signal published_;
+  Signal checkpoint_changed_;
+  std::atomic<Position> stored_position_ = 0;
   AdoptionStatistics statistics_;
   BackgroundTimes background_times_;
   std::atomic<uint64_t> applied_log_bytes_ = 0;

@@ -18,7 +18,10 @@ bool is_replaced_by_next(const Operation& operation, const LogRecord& record) {
 
 SegmentApplication::SegmentApplication(std::shared_ptr<const Segment> segment, const Snapshot& current,
                                        const TableNames* names)
-    : segment_(std::move(segment)), next_(std::make_shared<Snapshot>(current)), updates_names_(names == nullptr) {
+    : segment_(std::move(segment)),
+      next_(std::make_shared<Snapshot>(current)),
+      updates_names_(names == nullptr),
+      first_cursor_{current.point.position - std::min(current.point.position, segment_->header.previous_position)} {
   if (names != nullptr) next_->names = *names;
 }
 
@@ -40,7 +43,7 @@ bool SegmentApplication::apply_slice(const Snapshot& current, Memtable& memtable
     record_rare_branch("checkpoint adopted while a segment is applied");
     next_->checkpoint = current.checkpoint;
     next_->handles = current.handles;
-    handle_cursor_ = {};
+    handle_cursor_ = first_cursor_;
   }
   const bool is_memtable_complete = visit_operations(memtable_cursor_, max_cost, [&](const Operation& operation) {
     add_operation(operation, segment_->header.previous_position + memtable_cursor_.record_index + 1, memtable);
@@ -71,8 +74,15 @@ std::shared_ptr<Snapshot> SegmentApplication::finish_snapshot(const Snapshot& cu
     gaps->add_gap(gap);
     next_->position_gaps = std::move(gaps);
   }
-  next_->point.position = segment_->header.previous_position + segment_->records.size();
-  next_->point.next_slot = {segment_->header.slot.term, segment_->header.slot.sequence + 1};
+  const SegmentHeader& header = segment_->header;
+  next_->point.position = segment_->get_end_position();
+  next_->point.next_slot = header.slot;
+  next_->tip = LogTip::kOpenBatch;
+  if (!header.is_partial || header.ends_with_cut) {
+    ++next_->point.next_slot.sequence;
+    next_->tip = header.is_partial ? LogTip::kClosedBatch : LogTip::kStored;
+  }
+  if (next_->tip == LogTip::kClosedBatch) next_->batch_cut_sequence = next_->point.next_slot.sequence;
   return std::move(next_);
 }
 

@@ -19,9 +19,11 @@ struct SliceOptions {
 // readers of the memtable ignore what is newer than their snapshot.
 class SegmentApplication {
  public:
-  // `segment` follows `current`. `names` are those after the segment, if they are known.
+  // `segment` continues `current`, which may have its first records. `names` are those after the segment, if they are
+  // known.
   SegmentApplication(std::shared_ptr<const Segment> segment, const Snapshot& current, const TableNames* names);
 
+  [[nodiscard]] const Segment& get_segment() const { return *segment_; }
   // Returns true if the segment is complete. Between calls, `current` may adopt checkpoints.
   bool apply_slice(const Snapshot& current, Memtable& memtable, size_t max_cost);
   // Called once, right after apply_slice() returned true.
@@ -43,8 +45,9 @@ class SegmentApplication {
   bool updates_names_;
   bool is_segment_retained_ = false;
   Position schema_change_position_ = 0;  // Of the last record that has one.
-  Cursor memtable_cursor_;
-  Cursor handle_cursor_;  // An adoption replaces the handles, so this pass then starts again.
+  Cursor first_cursor_;
+  Cursor memtable_cursor_ = first_cursor_;
+  Cursor handle_cursor_ = first_cursor_;  // An adoption replaces the handles, so this pass then starts again.
 };
 
 }  // namespace fstore

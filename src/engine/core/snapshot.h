@@ -31,9 +31,18 @@ struct Freshness {
   PositionBound servable;      // Bounds the positions that any node could have served.
 };
 
+// How the last applied part of the log had committed.
+enum class LogTip : uint8_t {
+  kStored,       // In the store, which thus has all slots before `point.next_slot`.
+  kOpenBatch,    // On log nodes, as a part of `point.next_slot`.
+  kClosedBatch,  // On log nodes, as the last part of the slot before that.
+};
+
 // The exact state of the database at one position: a checkpoint plus the log after it. Immutable once published.
 struct Snapshot : std::enable_shared_from_this<Snapshot> {
   LogPoint point;
+  LogTip tip = LogTip::kStored;
+  uint64_t batch_cut_sequence = 0;  // Follows the last cut that was applied before it was known to be stored.
   Checkpoint checkpoint;
   TableNames names;
   HandleMap handles;  // A table without a handle has no checkpointed rows.
@@ -43,6 +52,10 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   std::shared_ptr<const PositionGaps> position_gaps;  // All up to point.position.
   Freshness freshness;                                // Both bounds are at most point.position.
 
+  // Follows the last slot of which anything is applied.
+  [[nodiscard]] uint64_t get_end_sequence() const {
+    return point.next_slot.sequence + (tip == LogTip::kOpenBatch ? 1 : 0);
+  }
   // For a snapshot that is not published yet. It leaves `names` to the caller. Requires
   // operation.changes_schema().
   void apply_schema_change(const Operation& operation);

@@ -9,4 +9,8 @@ namespace fstore::quorum {
 // time, this proves freshness. The members' replies alone prove nothing: the primary may have switched generations.
 Task<Status> confirm_generation_is_open(MemberLinks& links, const GenerationMembers& members, TimePoint deadline);
 
+// Succeeds once the members that have replied would suffice for a TailRecovery, and otherwise names the others. It
+// seals nothing.
+Task<Status> check_generation_is_recoverable(MemberLinks& links, const GenerationMembers& members, TimePoint deadline);
+
 }  // namespace fstore::quorum

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "quorum/client/member_link.h"
@@ -15,6 +16,10 @@ struct MemberProgress {
   // When it last had all batches, or acknowledged one. That is recent while it works, even without writes.
   TimePoint progress_time;
   std::string last_error;
+
+  [[nodiscard]] bool is_working(Duration timeout) const {
+    return !has_left && get_current_time() - progress_time < timeout;
+  }
 };
 
 // The primary's side of one generation. It sends each batch to all members at once, and commits it when kQuorumSize of
@@ -33,6 +38,9 @@ class GenerationWriter {
   [[nodiscard]] BatchIndex get_appended_count() const { return first_kept_index_ + kept_batches_.size(); }
   [[nodiscard]] BatchIndex get_committed_count() const { return committed_count_; }
   [[nodiscard]] std::vector<MemberProgress> get_members() const { return {members_.begin(), members_.end()}; }
+  [[nodiscard]] size_t count_working_members(Duration timeout) const {
+    return std::ranges::count_if(members_, [&](const Member& member) { return member.is_working(timeout); });
+  }
 
  private:
   struct Member : MemberProgress {

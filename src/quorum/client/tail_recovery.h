@@ -18,6 +18,8 @@ class TailRecovery {
   // or will be committed. At `deadline` it fails and names the members that it waits for; it can then be called again
   // with the same `first_index`.
   Task<Result<std::vector<std::string>>> read_tail(BatchIndex first_index, TimePoint deadline);
+  // After a failure of read_tail(), the consecutive batches that some member has delivered.
+  [[nodiscard]] const std::vector<std::string>& get_received_batches() const { return batches_; }
 
  private:
   struct Member {

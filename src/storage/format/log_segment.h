@@ -50,10 +50,16 @@ struct SegmentHeader {
   uint64_t in_flight_count = kUnknownInFlightCount;
   // From stored format 5 on, the first segment with records of a term follows a gap, which ends at `previous_position`.
   uint64_t gap_length = 0;
+  // It is a batch that commits on log nodes, and is stored later, joined with the other batches of its slot. Unless it
+  // ends with a cut, more of those may follow.
+  bool is_partial = false;
+  // The previous slot consists of such batches and has no cut, so a node that has all its records may proceed.
+  bool closes_previous = false;
 
   // The position at which the segment before this one ends.
   [[nodiscard]] Position get_gap_start() const { return previous_position - gap_length; }
   [[nodiscard]] uint8_t get_version() const {
+    if (is_partial || closes_previous) return 5;
     if (gap_length > 0) return 4;
     if (in_flight_count != kUnknownInFlightCount) return 3;
     return time_ms > 0 ? 2 : 1;
@@ -63,17 +69,19 @@ struct SegmentHeader {
     if (archive.get_version() >= 2) archive(self.time_ms);
     if (archive.get_version() >= 3) archive(self.in_flight_count);
     if (archive.get_version() >= 4) archive(self.gap_length);
+    if (archive.get_version() >= 5) archive(self.is_partial, self.closes_previous);
   }
 };
 
 struct Segment {
   static constexpr ObjectType kType = ObjectType::kSegment;
-  static constexpr uint8_t kNewestVersion = 4;
+  static constexpr uint8_t kNewestVersion = 5;
   SegmentHeader header;
   std::vector<LogRecord> records;
   SharedBytes bytes;  // The encoded segment, which the operations point into.
 
   [[nodiscard]] uint8_t get_version() const { return header.get_version(); }
+  [[nodiscard]] Position get_end_position() const { return header.previous_position + records.size(); }
   [[nodiscard]] bool is_valid() const;
   static void visit_fields(auto& self, auto& archive) { archive(self.header, self.records); }
 };
@@ -83,6 +91,10 @@ Result<Segment> decode_segment(SharedBytes bytes);
 class SegmentBuilder {
  public:
   void add_record(const LogRecord& record);
+  void add_records(const SegmentBuilder& other) {
+    records_ += other.records_;
+    record_count_ += other.record_count_;
+  }
   [[nodiscard]] size_t get_record_count() const { return record_count_; }
   [[nodiscard]] size_t get_byte_count() const { return records_.size(); }
   // Returns the encoded segment and empties the builder.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "storage/format/history.h"
+#include "storage/format/log_generation.h"
 #include "storage/format/log_segment.h"
 #include "storage/object_store/key_namespace.h"
 
@@ -62,9 +63,16 @@ struct Root {
   std::string location;
   uint64_t duplicate_id = 0;  // If not 0, this database began as a duplicate, and this is its public id.
   RecordedAges ages;          // Empty before stored format 4, and without a history.
+  LogNodeSettings log_nodes;
+  LogGeneration generation;  // Like a setting, it changes independently of the checkpoint.
+  BatchCursor floor_batch;   // Follows `checkpoint`.
 
   [[nodiscard]] bool is_duplicate_at(std::string_view actual_location) const {
     return !location.empty() && location != actual_location;
+  }
+  // True if log nodes may hold writes that the store lacks. Those of a duplicate belong to its original.
+  [[nodiscard]] bool has_open_generation(std::string_view actual_location) const {
+    return generation.is_open() && !is_duplicate_at(actual_location);
   }
   // The id that users, routers and clients see. Unlike `database_id`, it differs between a duplicate and its original.
   [[nodiscard]] uint64_t get_public_id(std::string_view actual_location) const;
@@ -109,7 +117,7 @@ struct Root {
 
   [[nodiscard]] bool is_valid() const {
     if (!is_known_format(stored_format) || checkpoint_terms.size() > checkpoint.id) return false;
-    if (!history.is_valid()) return false;
+    if (!history.is_valid() || generation.members.size() == 1 || generation.members.size() > 3) return false;
     if (catalog_checkpoint_id == 0) return catalog_shard_count == 0 && checkpoint_terms.size() == checkpoint.id;
     return retains_checkpoint(catalog_checkpoint_id);
   }
@@ -119,6 +127,7 @@ struct Root {
     if (archive.get_version() >= 2) archive(self.stored_format);
     if (archive.get_version() >= 3) archive(self.history_window_ms, self.history, self.origins);
     if (archive.get_version() >= 4) archive(self.key_namespace, self.location, self.duplicate_id, self.ages);
+    if (archive.get_version() >= 5) archive(self.log_nodes, self.generation, self.floor_batch);
   }
 };
 

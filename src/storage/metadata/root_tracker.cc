@@ -49,12 +49,41 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
       known.term, known.primary_address);
 }
 
+// The fields that change independently of the rest of the root, besides the stored format.
+void visit_settings(auto visit) {
+  visit(&Root::history_window_ms);
+  visit(&Root::log_nodes);
+  visit(&Root::generation);
+}
+
 bool is_equal_apart_from_settings(const Root& first, Root second) {
   second.version = first.version;
   second.stored_format = first.stored_format;
   if (second.location.empty()) second.location = first.location;
-  second.history_window_ms = first.history_window_ms;
+  visit_settings([&](auto field) { second.*field = first.*field; });
   return encode_object(first) == encode_object(second);
+}
+
+// Gives `root` the settings of `current`, except those that it changes relative to `base`.
+void merge_settings(Root& root, const Root& update, const Root& base, const Root& current) {
+  root.stored_format = std::max(update.stored_format, current.stored_format);
+  visit_settings([&](auto field) { root.*field = update.*field == base.*field ? current.*field : update.*field; });
+}
+
+// True if `current` has every setting that `update` changes relative to `base`.
+bool has_changed_settings(const Root& current, const Root& update, const Root& base) {
+  bool has_all = current.stored_format >= update.stored_format;
+  visit_settings([&](auto field) { has_all &= update.*field == base.*field || current.*field == update.*field; });
+  return has_all;
+}
+
+// True if `update` and `current` have each changed the log nodes or the generation relative to `base`. Such a change
+// is derived from the previous values of both.
+bool has_conflicting_log_change(const Root& current, const Root& update, const Root& base) {
+  const auto is_changed = [&](const Root& root) {
+    return root.log_nodes != base.log_nodes || root.generation != base.generation;
+  };
+  return is_changed(update) && is_changed(current);
 }
 
 }  // namespace
@@ -101,6 +130,11 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   StoredRoot stored{std::move(*root), std::move(etag)};
   observe_stored_root(stored);
   co_return stored;
+}
+
+StoredRoot RootTracker::get_last_stored_root() const {
+  const MutexLock lock(mutex_);
+  return *last_stored_;
 }
 
 void RootTracker::begin_own_term(LogSlot first_slot) {
@@ -198,12 +232,12 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
                                                    std::function<bool()> should_abandon) {
   FSTORE_CHECK(root.is_valid());
   const ErrorReporter::PendingUpload upload(errors_, kRootKey, encode_object(root).size());
-  const bool sets_window = root.history_window_ms != expected.root.history_window_ms;
+  const Root base = expected.root;
+  const Root update = root;
   for (Backoff backoff;; co_await backoff.sleep()) {
     root.version = expected.root.version + 1;
-    root.stored_format = std::max(root.stored_format, expected.root.stored_format);
+    merge_settings(root, update, base, expected.root);
     if (root.stored_format >= StoredFormat::k4 && root.location.empty()) root.location = store_.get_location();
-    if (!sets_window) root.history_window_ms = expected.root.history_window_ms;
     {
       const MutexLock lock(mutex_);
       last_sent_version_ = root.version;
@@ -232,12 +266,12 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       expected = std::move(*actual);  // Copying an object in place can change its ETag.
       continue;
     }
-    if (is_equal_apart_from_settings(actual->root, root) && actual->root.stored_format >= root.stored_format &&
-        (!sets_window || actual->root.history_window_ms == root.history_window_ms)) {
+    if (is_equal_apart_from_settings(actual->root, root) && has_changed_settings(actual->root, update, base)) {
       record_rare_branch("root update confirmed by reading it back");
       co_return actual;
     }
-    if (!is_equal_apart_from_settings(actual->root, expected.root)) {
+    if (!is_equal_apart_from_settings(actual->root, expected.root) ||
+        has_conflicting_log_change(actual->root, update, base)) {
       co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
                            actual->root.primary_address, actual->root.term);
     }

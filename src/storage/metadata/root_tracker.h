@@ -33,9 +33,12 @@ class RootTracker {
 
   // The result was the stored value at some time after the call.
   Task<Result<StoredRoot>> read_root();
+  // The newest value that this node has read or written. Requires that there is one.
+  [[nodiscard]] StoredRoot get_last_stored_root() const;
   // Replaces `expected` with `root`, whose version it sets. Retries until the outcome is known, so the only error is
-  // kPreconditionFailed: another node has updated the root. A concurrent change of the stored format or the
-  // history window is no conflict: the result has both changes.
+  // kPreconditionFailed: another node has updated the root. A concurrent change of the stored format, the
+  // history window, the log nodes or the generation is no conflict: the result has both changes. The last two conflict
+  // only with another change of either.
   //
   // It also fails if `should_abandon`, which may be null, holds after a failed PUT. That PUT may still take effect.
   Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root, std::function<bool()> should_abandon = nullptr);

@@ -125,7 +125,7 @@ class SingleSlotAppender final : public LogAppender {
     return {records.finish_segment(header), commit_batch()};
   }
   Task<Result<bool>> confirm_term() override { co_return true; }
-  Task<uint64_t> find_final_batch_count(uint64_t committed_count) override { co_return committed_count; }
+  Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override { co_return committed_count; }
 
  private:
   static Task<bool> commit_batch() {

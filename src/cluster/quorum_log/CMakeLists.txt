@@ -1,0 +1,1 @@
+fstore_add_library(quorum_log fstore_quorum_client fstore_store_log)

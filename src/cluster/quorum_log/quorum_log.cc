@@ -1,0 +1,72 @@
+#include "cluster/quorum_log/quorum_log.h"
+
+#include "cluster/quorum_log/generation_recovery.h"
+#include "cluster/quorum_log/switching_appender.h"
+#include "quorum/client/generation_probe.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kMemberTimeout = 1s;
+constexpr Duration kRootPollInterval = 500ms;
+
+bool has_same_tail(const Root& first, const Root& second) {
+  return first.generation.serial == second.generation.serial &&
+         first.floor_batch.get_index_in(first.generation) == second.floor_batch.get_index_in(second.generation);
+}
+
+}  // namespace
+
+Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
+  const Root claim = request.claim;
+  const std::function<void()> on_progress = request.on_progress;
+  TaskGroup tasks;
+  std::optional<Future<std::vector<std::string>>> tail;
+  if (claim.generation.is_open()) tail = tasks.spawn(read_generation_tail(replica_, links_, claim));
+  Result<LogEnd> end = co_await StoreLog::seal_earlier_terms(std::move(request));
+  if (!end || !end->generation.is_open()) co_return end;
+
+  // The verification of the claim may have restored a newer root.
+  std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (root->term == claim.term && (!tail || !has_same_tail(claim, *root))) {
+    tail = tasks.spawn(read_generation_tail(replica_, links_, *root));
+  }
+  for (; root->term == claim.term && tail; root = replica_.roots.get_newest_root()) {
+    co_await tail->wait_until_ready(get_current_time() + kRootPollInterval);
+    if (tail->is_ready()) co_return co_await store_generation_tail(replica_, *end, tail->take_value(), on_progress);
+    std::ignore = co_await replica_.roots.read_root();
+  }
+  co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root->term);
+}
+
+Task<Status> QuorumLog::check_takeover() {
+  const auto check_root = [this](std::shared_ptr<const Root> root) -> Task<Status> {
+    const std::string location = replica_.store.get_location();
+    if (!root->has_open_generation(location) || root->generation.is_loss_accepted) co_return Status();
+    co_return co_await quorum::check_generation_is_recoverable(links_, get_generation_members(*root, location),
+                                                               get_current_time() + kMemberTimeout);
+  };
+  if (co_await check_root(replica_.roots.get_newest_root())) co_return Status();
+  // The primary may have replaced the generation since this node last read the root.
+  FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
+  const Status status = co_await check_root(replica_.roots.get_newest_root());
+  if (status) co_return status;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "{}; start the missing log nodes, or run fstore log --recover if they are lost",
+                       status.error().message);
+}
+
+std::unique_ptr<LogAppender> QuorumLog::open_appender(const LogEnd& end, AppenderCallbacks callbacks) {
+  return std::make_unique<SwitchingAppender>(replica_, transport_, links_, end, std::move(callbacks),
+                                             [this](LogStatus status) {
+                                               const MutexLock lock(mutex_);
+                                               status_ = std::move(status);
+                                             });
+}
+
+LogStatus QuorumLog::get_status() const {
+  const MutexLock lock(mutex_);
+  return status_;
+}
+
+}  // namespace fstore

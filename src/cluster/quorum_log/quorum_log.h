@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster/replication/log_status.h"
+#include "cluster/store_log/store_log.h"
+#include "quorum/client/member_link.h"
+
+namespace fstore {
+
+// The store's log, with log nodes in front of it whenever the root names a generation.
+// tests/model/quorum_log.pml has the protocol.
+class QuorumLog final : public StoreLog {
+ public:
+  QuorumLog(const Replica& replica, Transport& transport)
+      : StoreLog(replica, transport), replica_(replica), transport_(transport), links_(transport) {}
+
+  // It also seals the generation, and stores the batches that the store lacks. The root goes on naming the generation
+  // until the appender replaces it.
+  Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
+  Task<Status> check_takeover() override;
+  std::unique_ptr<LogAppender> open_appender(const LogEnd& end, AppenderCallbacks callbacks) override;
+
+  // Thread-safe. It has only the fields that a primary knows.
+  [[nodiscard]] LogStatus get_status() const;
+
+ private:
+  Replica replica_;
+  Transport& transport_;
+  quorum::MemberLinks links_;
+  mutable Mutex mutex_;
+  LogStatus status_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace fstore

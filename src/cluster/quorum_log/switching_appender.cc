@@ -1,0 +1,370 @@
+#include "cluster/quorum_log/switching_appender.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "quorum/client/generation_probe.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+// One batch is in flight while commits are faster than the spacing, which needs the fewest syncs.
+constexpr BatchLimits kGenerationLimits{8, 1ms};
+
+constexpr Duration kCheckInterval = 25ms;
+// Without two members that have made progress within this time, writes move elsewhere.
+constexpr Duration kQuorumTimeout = 500ms;
+// A single member is replaced after this time. Until then, it can catch up without a switch.
+constexpr Duration kMemberTimeout = 2s;
+constexpr Duration kReviewInterval = 1s;
+// For the replies of log nodes while writes wait, and otherwise.
+constexpr Duration kUrgentDescribeTimeout = 100ms;
+constexpr Duration kUrgentCreateTimeout = 300ms;
+constexpr Duration kDescribeTimeout = 300ms;
+constexpr Duration kCreateTimeout = 2s;
+// Log nodes that fail repeatedly pause the writes less and less often.
+constexpr Duration kMinOpeningDelay = 1s;
+constexpr Duration kMaxOpeningDelay = 60s;
+constexpr Duration kStoreTimeout = 1s;
+// Writes go on while the store lacks them, so a primary is not compared with other nodes before this time.
+constexpr Duration kArchiveStallDelay = 10s;
+// Below the time after which RootTracker suspects the root.
+constexpr Duration kRootPollInterval = 400ms;
+constexpr Duration kDeletionInterval = 5s;
+constexpr Duration kErasureTimeout = 10s;
+constexpr Duration kStatusInterval = 100ms;
+
+Task<Result<StoredRoot>> read_root_in_time(RootTracker& roots) {
+  TaskGroup tasks;
+  Future<Result<StoredRoot>> root = tasks.spawn(roots.read_root());
+  co_await root.wait_until_ready(get_current_time() + kStoreTimeout);
+  if (!root.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while reading the root");
+  co_return root.take_value();
+}
+
+}  // namespace
+
+SwitchingAppender::SwitchingAppender(const Replica& replica, Transport& transport, quorum::MemberLinks& links,
+                                     const LogEnd& end, AppenderCallbacks callbacks, StatusCallback on_status)
+    : replica_(replica),
+      transport_(transport),
+      links_(links),
+      callbacks_(std::move(callbacks)),
+      on_status_(std::move(on_status)),
+      generation_(end.generation),
+      next_slot_(end.free_slot),
+      sent_position_(end.position),
+      attempt_nonce_(replica.roots.get_newest_root()->primary_nonce),
+      opening_backoff_(kMinOpeningDelay, kMaxOpeningDelay) {
+  if (generation_.is_open()) {
+    pause_time_ = get_current_time();
+  } else {
+    start_store_commits();
+  }
+  tasks_.spawn(run_switches());
+  tasks_.spawn(poll_root());
+  tasks_.spawn(trim_members());
+  tasks_.spawn(delete_generations());
+  tasks_.spawn(publish_status());
+}
+
+void SwitchingAppender::start_store_commits() {
+  store_appender_ = std::make_shared<StoreAppender>(replica_.store, replica_.roots, replica_.errors, next_slot_,
+                                                    [this](Duration duration) { callbacks_.on_upload(duration); });
+}
+
+BatchLimits SwitchingAppender::get_limits() const {
+  if (pause_time_) return {};
+  return generation_appender_ ? kGenerationLimits : store_appender_->get_limits();
+}
+
+AppendedBatch SwitchingAppender::append_batch(SegmentHeader header, SegmentBuilder records) {
+  FSTORE_CHECK(!pause_time_);
+  ++batch_count_;
+  ++uncommitted_count_;
+  sent_position_ = header.previous_position + records.get_record_count();
+  header.closes_previous = std::exchange(is_segment_open_, generation_appender_ && !header.ends_with_cut);
+  if (generation_appender_) {
+    AppendedBatch batch = generation_appender_->append_batch(header, std::move(records));
+    return {std::move(batch.bytes), commit_batch(generation_appender_, std::move(batch.commit))};
+  }
+  AppendedBatch batch = store_appender_->append_batch(header, std::move(records));
+  return {std::move(batch.bytes), commit_batch(store_appender_, std::move(batch.commit))};
+}
+
+template <typename Appender>
+Task<bool> SwitchingAppender::commit_batch([[maybe_unused]] std::shared_ptr<Appender> appender, Task<bool> commit) {
+  Task<bool> task = std::move(commit);  // It is destroyed before `appender`.
+  if (!co_await task) co_return false;
+  if (--uncommitted_count_ == 0 && pause_time_) changed_.notify_all();
+  co_return true;
+}
+
+// A successor commits only after it has sealed the generation that the root names, so two open members prove the term.
+// That holds until this node starts to replace the generation.
+Task<Result<bool>> SwitchingAppender::confirm_term() {
+  if (store_appender_) {
+    const std::shared_ptr<StoreAppender> appender = store_appender_;
+    co_return co_await appender->confirm_term();
+  }
+  if (!pause_time_ && generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize) {
+    const TimePoint deadline = get_current_time() + kQuorumTimeout;
+    if (co_await quorum::confirm_generation_is_open(links_, generation_appender_->get_members(), deadline)) {
+      co_return true;
+    }
+  }
+  const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots);
+  co_return stored.map([&](const StoredRoot& current) { return current.root.term == next_slot_.term; });
+}
+
+// A successor can recover a batch from one member, even if this node has not seen it commit.
+Task<std::optional<uint64_t>> SwitchingAppender::find_final_batch_count(uint64_t committed_count) {
+  if (!store_appender_ || committed_count < switch_batch_count_) co_return std::nullopt;
+  const std::shared_ptr<StoreAppender> appender = store_appender_;
+  const uint64_t first_index = switch_batch_count_;
+  const std::optional<uint64_t> count = co_await appender->find_final_batch_count(committed_count - first_index);
+  co_return count ? std::optional(first_index + *count) : std::nullopt;
+}
+
+std::optional<Position> SwitchingAppender::find_visible_position() const {
+  return generation_appender_ ? std::optional(generation_appender_->get_visible_position()) : std::nullopt;
+}
+
+std::optional<TimePoint> SwitchingAppender::find_stall_time() const {
+  if (pause_time_ || !generation_appender_) return pause_time_;
+  const std::optional<TimePoint> time = generation_appender_->get_archiver().find_stall_time();
+  return time ? std::optional(*time + kArchiveStallDelay) : std::nullopt;
+}
+
+Task<> SwitchingAppender::move_to_store() {
+  is_closing_ = true;
+  while (generation_.is_open() || pause_time_) co_await switched_.wait();
+}
+
+std::vector<std::string> SwitchingAppender::list_configured_addresses() const {
+  return is_closing_ ? std::vector<std::string>() : replica_.roots.get_newest_root()->log_nodes.addresses;
+}
+
+std::vector<std::string> SwitchingAppender::list_working_members(Duration timeout) const {
+  if (!generation_appender_) return {};
+  std::vector<std::string> addresses = list_configured_addresses();
+  const std::vector<quorum::MemberProgress> members = generation_appender_->get_writer().get_members();
+  std::erase_if(addresses, [&](const std::string& address) {
+    const auto member = std::ranges::find(members, address, &quorum::MemberProgress::address);
+    return member == members.end() || !member->is_working(timeout);
+  });
+  return addresses;
+}
+
+bool SwitchingAppender::is_switch_urgent() const {
+  // An accepted loss must not apply to a later takeover.
+  return generation_.is_open() && (list_working_members(kQuorumTimeout).size() < quorum::kQuorumSize ||
+                                   replica_.roots.get_newest_root()->generation.is_loss_accepted);
+}
+
+// A failed member is also dropped without a replacement: after a power loss, a takeover needs every member's reply.
+bool SwitchingAppender::is_switch_useful(size_t member_count) const {
+  const size_t working_count = list_working_members(kMemberTimeout).size();
+  return is_switch_urgent() || member_count > working_count ||
+         (member_count == working_count && working_count < generation_.members.size());
+}
+
+Task<> SwitchingAppender::run_switches() {
+  std::vector<std::string> reviewed_addresses;
+  for (TimePoint review_time = kDistantPast;; co_await sleep_for(kCheckInterval)) {
+    co_await wait_for_log_nodes();
+    if (is_deposed()) co_return;
+    const TimePoint now = get_current_time();
+    const std::vector<std::string> addresses = list_configured_addresses();
+    if (std::exchange(reviewed_addresses, addresses) != addresses || now > opening_time_ + kMaxOpeningDelay) {
+      opening_backoff_.reset();
+      opening_time_ = now;
+      review_time = now;
+    }
+    if (!is_switch_urgent() && now < std::max(review_time, opening_time_)) continue;
+    review_time = now + kReviewInterval;
+    co_await try_switch();
+  }
+}
+
+Task<> SwitchingAppender::try_switch() {
+  const bool is_urgent = is_switch_urgent();
+  const std::vector<std::string> working_addresses = list_working_members(kMemberTimeout);
+  if (!is_urgent && working_addresses.size() == quorum::kMemberCount) co_return;
+  for (const std::string& address : generation_.members) {
+    if (generation_appender_ && std::ranges::count(working_addresses, address) == 0) selector_.record_failure(address);
+  }
+  std::vector<quorum::MemberProcess> processes;
+  if (get_current_time() >= opening_time_) {
+    processes = co_await selector_.choose_processes(list_configured_addresses(), working_addresses,
+                                                    is_urgent ? kUrgentDescribeTimeout : kDescribeTimeout);
+  }
+  if (!is_switch_useful(processes.size())) co_return;
+  // A switch cannot be undone, and pauses the writes until the store has answered.
+  if (!pause_time_ && !co_await is_store_working()) co_return;
+
+  if (!processes.empty()) opening_time_ = get_current_time() + opening_backoff_.take_delay(get_current_time());
+  const uint64_t database_id = replica_.roots.get_newest_root()->get_public_id(replica_.store.get_location());
+  quorum::GenerationMembers members = co_await selector_.create_generation(
+      {database_id, next_slot_.term, ++attempt_nonce_}, processes, is_urgent ? kUrgentCreateTimeout : kCreateTimeout);
+  if (is_switch_useful(members.addresses.size()) && !(is_closing_ && !members.addresses.empty())) {
+    co_await switch_generation(std::move(members));
+  }
+  ++attempt_nonce_;
+}
+
+Task<bool> SwitchingAppender::is_store_working() {
+  if (!co_await read_root_in_time(replica_.roots) || is_deposed()) co_return false;
+  if (!generation_appender_) co_return true;
+  const TimePoint now = get_current_time();
+  co_return now - generation_appender_->get_archiver().find_stall_time().value_or(now) < kStoreTimeout;
+}
+
+Task<> SwitchingAppender::switch_generation(quorum::GenerationMembers members) {
+  pause_time_ = pause_time_.value_or(get_current_time());
+  if (generation_appender_) {
+    co_await generation_appender_->store_all_batches();
+    next_slot_ = generation_appender_->get_archiver().get_end_slot();
+  } else {
+    while (uncommitted_count_ > 0) co_await changed_.wait();
+  }
+  LogSlot slot = next_slot_;
+  if (store_appender_) slot.sequence += batch_count_ - switch_batch_count_;
+
+  LogGeneration generation{generation_.serial + 1};
+  if (!members.addresses.empty()) {
+    generation = {generation.serial, std::move(members.addresses), slot.term, members.id.nonce, slot.sequence};
+  }
+  const std::optional<Root> root = co_await store_generation(generation);
+  if (!root) co_return;
+
+  if (generation_appender_) generation_appender_->commit_all_batches();
+  generation_appender_.reset();
+  store_appender_.reset();
+  generation_ = root->generation;
+  next_slot_ = slot;
+  switch_batch_count_ = batch_count_;
+  ++switch_count_;
+  const int64_t pause_ms = to_milliseconds(get_current_time() - *std::exchange(pause_time_, std::nullopt));
+  if (generation_.is_open()) {
+    record_rare_branch("generation opened");
+    generation_appender_ =
+        std::make_shared<GenerationAppender>(replica_, transport_, *root, sent_position_, callbacks_);
+    spdlog::info("writes commit on the log nodes {} after a pause of {} ms", fmt::join(generation_.members, ", "),
+                 pause_ms);
+  } else {
+    record_rare_branch("generation closed");
+    start_store_commits();
+    const bool is_planned = list_configured_addresses().empty();
+    spdlog::log(is_planned ? spdlog::level::info : spdlog::level::warn,
+                "writes commit in the store after a pause of {} ms{}", pause_ms,
+                is_planned ? "" : ": fewer than two log nodes work");
+  }
+  switched_.notify_all();
+  callbacks_.on_resume();
+}
+
+Task<std::optional<Root>> SwitchingAppender::store_generation(LogGeneration generation) {
+  // A failed update has read the root, which has a checkpoint or a setting of this term, or another term.
+  for (StoredRoot current = replica_.roots.get_last_stored_root(); current.root.term == next_slot_.term;
+       current = replica_.roots.get_last_stored_root()) {
+    if (current.root.generation.serial == generation.serial) co_return current.root;
+    Root root = current.root;
+    const auto is_configured = [&](const std::string& address) {
+      return std::ranges::count(root.log_nodes.addresses, address) > 0;
+    };
+    // The tool that has removed a log node relies on it never becoming a member afterwards.
+    root.generation =
+        std::ranges::all_of(generation.members, is_configured) ? generation : LogGeneration{generation.serial};
+    const Result<StoredRoot> stored = co_await replica_.roots.replace_root(std::move(current), std::move(root));
+    if (stored) co_return stored->root;
+    record_rare_branch("switch repeated after another update of the root");
+  }
+  co_return std::nullopt;
+}
+
+Task<> SwitchingAppender::wait_for_log_nodes() {
+  for (Signal& changed = replica_.roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    if (generation_.is_open() || replica_.roots.get_newest_root()->log_nodes != LogNodeSettings()) co_return;
+    co_await changed.wait_for_change(generation);
+  }
+}
+
+// Commits and proofs no longer read the root, which has the settings and shows a takeover.
+Task<> SwitchingAppender::poll_root() {
+  while (true) {
+    co_await wait_for_log_nodes();
+    co_await sleep_for(kRootPollInterval);
+    if (store_appender_) continue;
+    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
+    if (!stored) replica_.errors.report_error("reading the root", stored.error());
+  }
+}
+
+Task<> SwitchingAppender::trim_members() {
+  TaskGroup requests;
+  for (Signal& changed = replica_.roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+    if (const uint64_t index = root->floor_batch.get_index_in(generation_); generation_appender_ && index > 0) {
+      const quorum::GenerationMembers& members = generation_appender_->get_members();
+      for (const std::string& address : members.addresses) {
+        requests.spawn(links_.get_link(address).send_request(quorum::Trim{members.id.bind_to_member(address), index},
+                                                             get_current_time() + kErasureTimeout));
+      }
+    }
+    // The request is repeated, since a member may have missed the last one before the database became idle.
+    co_await changed.wait_for_change(generation,
+                                     generation_.is_open() ? get_current_time() + kDeletionInterval : kNoDeadline);
+  }
+}
+
+Task<> SwitchingAppender::delete_generations() {
+  const auto is_in_use = [this](quorum::GenerationId id) {
+    // A successor may have claimed its term after an update whose reply this node has missed.
+    return (generation_.is_open() && id.nonce == generation_.nonce) || id.nonce == attempt_nonce_ || is_deposed();
+  };
+  TaskGroup requests;
+  while (true) {
+    co_await wait_for_log_nodes();
+    co_await switched_.wait(get_current_time() + kDeletionInterval);
+    const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+    for (const auto* addresses : {&root->log_nodes.addresses, &root->log_nodes.former_addresses}) {
+      for (const std::string& address : *addresses) {
+        requests.spawn(quorum::delete_unused_generations(
+            links_.get_link(address), root->get_public_id(replica_.store.get_location()), next_slot_.term, is_in_use,
+            get_current_time() + kErasureTimeout));
+      }
+    }
+  }
+}
+
+Task<> SwitchingAppender::publish_status() {
+  while (true) {
+    LogStatus status{.switch_count = switch_count_};
+    if (list_working_members(kQuorumTimeout).size() <
+        std::min(list_configured_addresses().size(), quorum::kMemberCount)) {
+      status.last_error = selector_.get_last_error();
+    }
+    if (generation_appender_) {
+      const quorum::GenerationWriter& writer = generation_appender_->get_writer();
+      for (const quorum::MemberProgress& member : writer.get_members()) {
+        status.members.push_back({member.address, member.is_working(kQuorumTimeout),
+                                  writer.get_appended_count() - member.synced_count, member.last_error});
+      }
+      const SegmentArchiver& archiver = generation_appender_->get_archiver();
+      const TimePoint now = get_current_time();
+      status.unstored_bytes = archiver.get_unstored_bytes();
+      status.unstored_age_ms = to_milliseconds(now - archiver.find_oldest_batch_time().value_or(now));
+    }
+    on_status_(std::move(status));
+    co_await wait_for_log_nodes();
+    co_await switched_.wait(get_current_time() + kStatusInterval);
+  }
+}
+
+}  // namespace fstore

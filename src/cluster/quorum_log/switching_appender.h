@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/quorum_log/generation_appender.h"
+#include "cluster/quorum_log/member_selector.h"
+#include "cluster/replication/log_status.h"
+#include "cluster/store_log/store_appender.h"
+#include "runtime/base/backoff.h"
+
+namespace fstore {
+
+// Commits on the configured log nodes while two of them work, and in the store otherwise.
+//
+// Every change is a *switch*: it pauses the appends, waits until the store has all batches, and updates the root's
+// generation. That update proves that no other node has taken over, so a switch needs none of the old members.
+class SwitchingAppender final : public LogAppender {
+ public:
+  using StatusCallback = absl::AnyInvocable<void(LogStatus)>;
+
+  // The store has the log up to `end`. A generation that the root still names is replaced before the first batch.
+  SwitchingAppender(const Replica& replica, Transport& transport, quorum::MemberLinks& links, const LogEnd& end,
+                    AppenderCallbacks callbacks, StatusCallback on_status);
+  ~SwitchingAppender() override { on_status_({}); }
+
+  [[nodiscard]] BatchLimits get_limits() const override;
+  AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) override;
+  Task<Result<bool>> confirm_term() override;
+  Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override;
+  [[nodiscard]] std::optional<Position> find_visible_position() const override;
+  [[nodiscard]] std::optional<TimePoint> find_stall_time() const override;
+  Task<> move_to_store() override;
+
+ private:
+  // The tasks of its batches keep the appender of a mode alive after a switch.
+  template <typename Appender>
+  Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
+  void start_store_commits();
+
+  [[nodiscard]] bool is_deposed() const { return replica_.roots.get_newest_root()->term != next_slot_.term; }
+  [[nodiscard]] std::vector<std::string> list_configured_addresses() const;
+  // The configured members that have made progress within `timeout`.
+  [[nodiscard]] std::vector<std::string> list_working_members(Duration timeout) const;
+  // True if writes cannot commit, or must not go on committing, without a switch.
+  [[nodiscard]] bool is_switch_urgent() const;
+  // For a generation of `member_count` members, or store commits if that is 0.
+  [[nodiscard]] bool is_switch_useful(size_t member_count) const;
+  Task<> run_switches();
+  Task<> try_switch();
+  Task<bool> is_store_working();
+  Task<> switch_generation(quorum::GenerationMembers members);
+  // Returns the stored root, or nothing if another node has taken over.
+  Task<std::optional<Root>> store_generation(LogGeneration generation);
+
+  // These run while log nodes are or were configured.
+  Task<> wait_for_log_nodes();
+  Task<> poll_root();
+  Task<> trim_members();
+  Task<> delete_generations();
+  Task<> publish_status();
+
+  Replica replica_;
+  Transport& transport_;
+  quorum::MemberLinks& links_;
+  AppenderCallbacks callbacks_;
+  StatusCallback on_status_;
+  MemberSelector selector_{links_};
+
+  // At most one of the two is set, and neither before the first switch of a term that began with a generation.
+  std::shared_ptr<StoreAppender> store_appender_;
+  std::shared_ptr<GenerationAppender> generation_appender_;
+  LogGeneration generation_;  // In the last root that this node is known to have stored.
+  LogSlot next_slot_;         // Of the first batch after the last switch.
+  Position sent_position_;
+  uint64_t batch_count_ = 0;
+  uint64_t switch_batch_count_ = 0;  // At the last switch.
+  uint64_t uncommitted_count_ = 0;
+  bool is_segment_open_ = false;         // The last batch is partial and has no cut.
+  std::optional<TimePoint> pause_time_;  // Set during a switch.
+  bool is_closing_ = false;
+
+  uint64_t attempt_nonce_;  // Of the generation that is being created.
+  uint64_t switch_count_ = 0;
+  Backoff opening_backoff_;
+  TimePoint opening_time_ = kDistantPast;  // No generation is opened before it.
+  Signal changed_;
+  Signal switched_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore
