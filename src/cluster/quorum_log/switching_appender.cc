@@ -110,8 +110,11 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
     const std::shared_ptr<StoreAppender> appender = store_appender_;
     co_return co_await appender->confirm_term();
   }
-  if (!pause_time_ && generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize) {
-    const TimePoint deadline = get_current_time() + kQuorumTimeout;
+  if (!pause_time_) {
+    // Members whose disks are full or hung still answer.
+    const bool has_quorum =
+        generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize;
+    const TimePoint deadline = get_current_time() + (has_quorum ? kQuorumTimeout : kUrgentDescribeTimeout);
     if (co_await quorum::confirm_generation_is_open(links_, generation_appender_->get_members(), deadline)) {
       co_return true;
     }

@@ -1,0 +1,290 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using enum StoreFault;
+using enum StoreOperation;
+
+constexpr Duration kStoreLatency = 40ms;
+
+// Three of four log nodes are configured.
+class QuorumLogTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    options_.log_node_count = 4;
+    start_cluster();
+    for (SimulatedLogNode& node : get_cluster().get_log_nodes()) {
+      node.capacity_bytes = 32 * kMiB;
+      node.restart_process();
+    }
+    for (SimulatedNode& node : get_cluster().get_nodes()) node.get_store().set_latency(kStoreLatency);
+    configure_log_nodes({0, 1, 2});
+    ASSERT_TRUE(wait_for_members(3));
+  }
+
+  SimulatedLogNode& get_log_node(size_t index) { return get_cluster().get_log_node(index); }
+  void configure_log_nodes(const std::vector<size_t>& indexes) {
+    MemoryObjectStore store(get_bucket());
+    ErrorReporter errors;
+    RootTracker roots(store, errors);
+    const auto run_task = [&](auto task) {
+      return get_cluster().get_scheduler().run_task(get_cluster().get_executor(), std::move(task));
+    };
+    while (true) {
+      const StoredRoot current = run_task(roots.read_root()).value();
+      Root root = current.root;
+      root.log_nodes = {};
+      for (size_t index = 0; index < options_.log_node_count; ++index) {
+        (std::ranges::count(indexes, index) > 0 ? root.log_nodes.addresses : root.log_nodes.former_addresses)
+            .push_back(get_log_node(index).address);
+      }
+      if (run_task(roots.replace_root(current, root))) return;
+    }
+  }
+  [[nodiscard]] bool wait_for_members(size_t member_count, Duration timeout = 10s) {
+    const bool is_reached =
+        run_until([&] { return read_stored_root().generation.members.size() == member_count; }, timeout);
+    run_for(2 * kStoreLatency);
+    return is_reached;
+  }
+  Duration time_command(size_t index, const CommandLine& command) {
+    const TimePoint start_time = get_time();
+    const Response response = run_command(index, command);
+    EXPECT_EQ(response.get_error_code(), "") << response.value.text;
+    return get_time() - start_time;
+  }
+  // Writes the next rows, one every 10 ms, and returns the longest time that one took.
+  Duration write_rows(size_t row_count) {
+    Duration longest{};
+    for (size_t count = 0; count < row_count; ++count) {
+      const TimePoint start_time = get_time();
+      put_row(make_key(row_count_++), "value");
+      longest = std::max(longest, get_time() - start_time);
+      run_for(10ms);
+    }
+    return longest;
+  }
+  void expect_all_rows(size_t index) {
+    const Response response = run_command(index, {"ROW.SCAN", "t", "LIMIT", "100000", "LATEST", "WAIT", "5000"});
+    ASSERT_EQ(response.get_error_code(), "") << response.value.text;
+    EXPECT_EQ(response.value.elements[2].elements.size(), 2 * row_count_);
+    EXPECT_EQ(get_node(index).get_fatal_error(), std::nullopt);
+  }
+  // Acknowledged rows, with a cut between them, that only the log nodes have.
+  void write_unstored_rows() {
+    write_rows(5);
+    wait_for_checkpoint();
+    inject_fault(0, kPut, "log/", kFailRequest);
+    write_rows(150);
+  }
+  void fail_store() {
+    for (SimulatedNode& node : get_cluster().get_nodes()) node.get_store().add_fault_rule({});
+  }
+
+  size_t row_count_ = 0;
+};
+
+TEST_F(QuorumLogTest, WritesAndFreshReadsDoNotWaitForTheStore) {
+  EXPECT_LT(write_rows(300), kStoreLatency / 4);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_LT(time_command(index, {"ROW.GET", "t", make_key(0), "LATEST"}), kStoreLatency / 4);
+    EXPECT_LT(time_command(index, {"ROW.GET", "t", make_key(0)}), kStoreLatency / 4);
+    expect_all_rows(index);
+  }
+}
+
+TEST_F(QuorumLogTest, StoresAFewSegmentsASecondAndEachWriteWithinASecond) {
+  const std::vector<std::string>& keys = record_requests(0, kPut, "log/");
+  const TimePoint start_time = get_time();
+  write_rows(1000);
+  EXPECT_LE(keys.size(), 6 * (get_time() - start_time) / 1s);
+  const Position position = put_row("last", "value");
+  EXPECT_TRUE(run_until([&] { return get_engine(2).get_stored_position() >= position; }, 1s));
+}
+
+TEST_F(QuorumLogTest, TakeoverRecoversWritesThatTheStoreLacks) {
+  write_unstored_rows();
+  get_node(0).crash();
+  wait_for_takeover(1);
+  EXPECT_GT(get_branch_count("tail of a generation stored"), 0);
+  for (const size_t index : {1, 2}) expect_all_rows(index);
+  write_rows(200);
+  wait_for_collection();
+  remove_faults(0);
+  restart_node(0);
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+  EXPECT_LT(write_rows(10), kStoreLatency / 4);
+}
+
+TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
+  write_unstored_rows();
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
+  for (SimulatedLogNode& node : get_cluster().get_log_nodes()) node.restart_process();
+  get_log_node(1).restart_with_disk("");
+  remove_faults(0);
+  get_cluster().start_all_nodes();
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+}
+
+TEST_F(QuorumLogTest, SecondCandidateContinuesTheTailOfTheFirst) {
+  write_unstored_rows();
+  get_node(0).crash();
+  ASSERT_TRUE(run_until([&] { return list_keys("log/0000000002/").size() >= 2; }));
+  get_node(1).crash();
+  remove_faults(0);
+  restart_node(0);
+  wait_for_takeover(0);
+  write_rows(200);
+  for (const size_t index : {0, 2}) expect_all_rows(index);
+}
+
+TEST_F(QuorumLogTest, EndOfTheStoredLogProvesNoFreshness) {
+  wait_for_checkpoint();
+  get_cluster().isolate_node(2);
+  inject_fault(0, kPut, "log/", kFailRequest);
+  write_rows(1);
+  EXPECT_EQ(run_read(2, {"ROW.GET", "t", make_key(0), "LATEST"}), "STALE");
+  EXPECT_EQ(read_row(2, make_key(0)), "STALE");
+}
+
+TEST_F(QuorumLogTest, DeposedPrimaryCommitsAndProvesNothing) {
+  put_row("key", "old");
+  get_node(0).pause();
+  wait_for_takeover(1);
+  put_row("key", "new");
+  get_store(0).add_fault_rule({});
+  get_node(0).resume();
+  const Future<Response> write = send_command(0, {"ROW.PUT", "t", "key", "lost"});
+  EXPECT_EQ(run_read(0, {"ROW.GET", "t", "key", "LATEST"}), "STALE");
+  EXPECT_NE(wait_for_reply(write).get_error_code(), "");
+  remove_faults(0);
+  EXPECT_THAT(run_read(0, {"ROW.GET", "t", "key", "LATEST", "WAIT", "5000"}), HasSubstr("new"));
+}
+
+TEST_F(QuorumLogTest, StoreOutageStopsNeitherWritesNorFreshReads) {
+  fail_store();
+  EXPECT_LT(write_rows(6000), kStoreLatency / 4);
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+  for (const size_t index : {0, 1, 2}) remove_faults(index);
+  wait_for_checkpoint();
+  EXPECT_EQ(read_stored_root().term, 1);
+  restart_node(2);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, FullLogDisksInAStoreOutageStopOnlyTheWrites) {
+  write_rows(1);
+  fail_store();
+  const CommandLine write{"ROW.PUT", "t", make_key(0), std::string(kMiB, 'x')};
+  size_t write_count = 0;
+  while (write_count < 100 && run_command(0, write).get_error_code().empty()) ++write_count;
+  EXPECT_LT(write_count, 100);
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+  for (const size_t index : {0, 1, 2}) remove_faults(index);
+  write_rows(1000);
+  EXPECT_LT(write_rows(10), kStoreLatency / 4);
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+}
+
+TEST_F(QuorumLogTest, NoSwitchStartsDuringAStoreOutage) {
+  fail_store();
+  get_log_node(0).restart_process();
+  EXPECT_LT(write_rows(1000), kStoreLatency / 4);
+}
+
+TEST_F(QuorumLogTest, FailedMemberIsDroppedAndReadmittedWithShortPauses) {
+  get_log_node(0).lose_power();
+  EXPECT_LT(write_rows(100), kStoreLatency / 4);
+  EXPECT_LT(write_rows(400), 300ms);
+  EXPECT_THAT(read_stored_root().generation.members, ElementsAre(get_log_node(1).address, get_log_node(2).address));
+  get_log_node(0).start_process();
+  EXPECT_LT(write_rows(500), 300ms);
+  EXPECT_THAT(read_stored_root().generation.members, SizeIs(3));
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+}
+
+TEST_F(QuorumLogTest, SpareReplacesAFailedMember) {
+  configure_log_nodes({0, 1, 2, 3});
+  get_log_node(1).lose_power();
+  EXPECT_LT(write_rows(500), 300ms);
+  EXPECT_THAT(read_stored_root().generation.members,
+              testing::UnorderedElementsAre(get_log_node(0).address, get_log_node(2).address, get_log_node(3).address));
+}
+
+TEST_F(QuorumLogTest, WritesMoveToTheStoreWithoutAQuorum) {
+  write_rows(10);
+  get_log_node(0).lose_power();
+  get_log_node(1).lose_power();
+  EXPECT_LT(write_rows(20), 1s);
+  EXPECT_FALSE(read_stored_root().generation.is_open());
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+  get_log_node(0).start_process();
+  EXPECT_TRUE(wait_for_members(2));
+  EXPECT_LT(write_rows(20), kStoreLatency / 4);
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
+}
+
+TEST_F(QuorumLogTest, NoNodeTakesOverWithoutAQuorum) {
+  write_unstored_rows();
+  get_log_node(0).lose_power();
+  get_log_node(1).lose_power();
+  get_node(0).crash();
+  run_for(10s);
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_THAT(get_node(1).get_node().get_status().last_store_error, HasSubstr(get_log_node(0).address));
+  get_log_node(0).start_process();
+  get_log_node(1).start_process();
+  wait_for_takeover(1);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, StoreOnlyModeHasEveryWriteAndErasesTheMembers) {
+  write_rows(10);
+  configure_log_nodes({});
+  write_rows(50);
+  ASSERT_TRUE(wait_for_members(0));
+  run_for(6s);
+  for (SimulatedLogNode& node : get_cluster().get_log_nodes()) {
+    EXPECT_EQ(node.disk.bytes.find(make_key(0)), std::string::npos);
+    node.lose_power();
+  }
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
+  restart_node(2);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, CheckpointLetsTheMembersEraseItsBatches) {
+  write_rows(1);
+  EXPECT_NE(get_log_node(0).disk.bytes.find(make_key(0)), std::string::npos);
+  wait_for_checkpoint();
+  run_for(1s);
+  EXPECT_EQ(get_log_node(0).disk.bytes.find(make_key(0)), std::string::npos);
+}
+
+TEST_F(QuorumLogTest, LastPrimaryClosesTheGenerationWhenItStops) {
+  get_node(1).crash();
+  write_rows(10);
+  const Future<Status> drained = get_node(0).get_node().drain();
+  ASSERT_TRUE(run_until([&] { return drained.is_ready(); }, 1s));
+  get_node(0).crash();
+  EXPECT_THAT(read_stored_root().generation.members, IsEmpty());
+  restart_node(2);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, CheckpointWaitsForItsSegments) {
+  write_unstored_rows();
+  const Position position = read_stored_root().checkpoint.point.position;
+  run_for(5s);
+  EXPECT_EQ(read_stored_root().checkpoint.point.position, position);
+  remove_faults(0);
+  wait_for_checkpoint();
+}
+
+}  // namespace
+}  // namespace fstore::simulation
