@@ -104,6 +104,17 @@ The tenant of an incomplete request comes from its first argument, which arrives
 needs the right to exceed the limit. Giving that to the tenant that holds least was wrong: `session_progress_test` starved a tenant whose clients all held a part.
 Tenants now take turns. [Write isolation](write-isolation.md) has the results.
 
+## Free memory on top of the clients' peak
+
+The hostile mix once took a follower to 1,043 MiB, against the bound of 1,024. Samples of `INFO` every 20 ms showed up to 334 MiB in the account, and two things outside it:
+
+- The limiter returned free memory only above 712 MiB *plus the clients' bytes beyond 64 MiB*. At the clients' peak it thus kept free memory up to 982 MiB, and the next
+  buffer of 64 MiB passed the bound. The threshold is now constant. Peak of one run of 25 s each: 909 MiB before, 853 MiB after.
+- A cached row of 16 MiB occupies jemalloc's size class of 20 MiB, and the unused part is resident once the extent is reused. The cache charged 16 MiB, so a
+  cache of 400 MiB took 500. Large entries are now charged by their size class. The peak fell to 832 MiB, and that of the test to 791 MiB.
+
+Purging each large buffer when it is freed was not tried: packs share that arena, and would be faulted in again.
+
 ## What remains
 
 - A client that stalls while it exceeds the limit delays the large requests of its tenant, and the very large ones of others, by 5 s. One that transfers

@@ -49,7 +49,12 @@ void add_to_counter(std::atomic<size_t>& counter, size_t value) {
 
 }  // namespace
 
-size_t EvictionPolicy::get_charge(size_t length) { return EntryHeap::get_block_bytes(sizeof(CachedPage) + length); }
+// A larger entry comes from jemalloc, which has the same size classes. A row of 16 MiB occupies 20 MiB there.
+size_t EvictionPolicy::get_charge(size_t length) {
+  const size_t byte_count = sizeof(CachedPage) + length;
+  return byte_count <= EntryHeap::kMaxAllocationBytes ? EntryHeap::get_block_bytes(byte_count)
+                                                      : round_up_to_size_class(byte_count);
+}
 
 uint32_t EvictionPolicy::get_period(size_t length) {
   return static_cast<uint32_t>(kPeriodBytes / round_up_to_size_class(get_charge(length)));

@@ -15,10 +15,8 @@ constexpr size_t kDecayDivisor = 128;
 // Below this share, misses would pin more memory than the cache had released.
 constexpr size_t kMinCapacityDivisor = 8;
 // Resident memory beyond the live allocations: code, stacks, and free memory. Returning the latter interrupts the
-// readers and splits huge pages.
+// readers and splits huge pages. Clients use it first, so that free memory does not add to their peak.
 constexpr size_t kResidentAllowanceBytes = 152 * kMiB;
-// The part of that which clients use before they add to the resident memory.
-constexpr size_t kIncludedClientBytes = 64 * kMiB;
 
 size_t subtract_saturating(size_t minuend, size_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
@@ -36,8 +34,7 @@ MemoryLimiter::MemoryLimiter(PageCache& cache, Heap& heap, size_t limit_bytes)
 
 void MemoryLimiter::adjust_capacity(size_t client_bytes) {
   const size_t max_live_bytes = limit_bytes_ + kHeapAllowanceBytes;
-  const size_t live_bytes = heap_.measure_and_trim(max_live_bytes + kResidentAllowanceBytes +
-                                                   subtract_saturating(client_bytes, kIncludedClientBytes));
+  const size_t live_bytes = heap_.measure_and_trim(max_live_bytes + kResidentAllowanceBytes);
   other_bytes_ = std::max(subtract_saturating(live_bytes, cache_.get_used_bytes() + client_bytes),
                           other_bytes_ - other_bytes_ / kDecayDivisor);
   cache_.set_capacity_bytes(std::clamp(subtract_saturating(max_live_bytes, other_bytes_),
