@@ -8,10 +8,12 @@
 | --- | --- |
 | Refuse every unquoted empty cell without `--format` | Rejected: it refuses ordinary spreadsheet files. The former expected failure demanded this or `null`. |
 | Read such cells as `null` | Rejected: it silently changes the values of ordinary files. |
-| Infer the producer from the byte order mark, the line ends or the separator | Rejected: LibreOffice can write the same bytes as `COPY`. |
-| Import empty strings, and warn | Chosen. |
+| Import empty strings, and warn | Tried first, and replaced: a script does not read warnings, and the stored values were still wrong. |
+| Refuse the cell if `COPY` could have written the header | Chosen. |
 
-**Fix.** One warning for each file names a line, a column and both values of `--format`. Threads parse a large file in parallel, so the line need not be the first.
-Quoted empty cells, padding under no column name, blank rows and files with an export's column `encoding` get none.
+**Fix.** `COPY` writes no byte order mark, title or padding, and LF line ends. A header with any of those differences, or with a name that is no identifier, is taken for a
+spreadsheet's. LibreOffice on Linux can write the same bytes as `COPY`; such a file is ambiguous, and gets the refusal, which names both values of `--format`.
+A server on Windows writes CRLF to a file, and an alias can have a space. Those files are still read as a spreadsheet's, and the manual asks for `--format`.
+The column `value` is exempt, since a row's value cannot be `null`.
 
-**Tests.** `test_a_cell_that_may_be_null_gets_one_warning` and `test_quoted_empty_cells_and_padding_get_no_warning` in `tests/integration/test_import_exactness.py`.
+**Tests.** `test_a_cell_that_may_be_null_needs_a_format` and `test_empty_cell_of_a_spreadsheet_file_is_an_empty_string` in `tests/integration/test_import_exactness.py`.

@@ -27,12 +27,10 @@ def import_text(shared_cluster, tmp_path, name):
 @pytest.mark.parametrize(
     "text",
     [
-        PRODUCTS,
-        PRODUCTS.rstrip("\n"),
         '\ufeffsku,name,price\r\n007,"Mug, ""large""",4.50\r\nA2,"Tee\nrot ü",\r\n',
         'sku,name,price\r007,"Mug, ""large""",4.50\rA2,"Tee\nrot ü",\r',
         'sep=;\nSKU;Name ;PRICE\n007;"Mug, ""large""";4.50\nA2;"Tee\nrot ü";\n',
-        'name\tprice\tsku\n"Mug, ""large"""\t4.50\t007\n"Tee\nrot ü"\t\tA2\n',
+        'name\tprice\tsku\r\n"Mug, ""large"""\t4.50\t007\r\n"Tee\nrot ü"\t\tA2\r\n',
         'SKU\nThe "spring" list,,\n\nsku,name,price,,\n\n007,"Mug, ""large""",4.50,,\n,,,,\nA2,"Tee\nrot ü",,,\n \n',
         'sku, name, price\n007, "Mug, ""large""", 4.50\nA2, "Tee\nrot ü",\n',
         '\ufeff{"sku": "007", "name": "Mug, \\"large\\"", "price": "4.50"}\r\n\r\n'
@@ -42,6 +40,15 @@ def import_text(shared_cluster, tmp_path, name):
 def test_files_as_people_save_them_give_the_same_rows(import_text, writer, name, text):
     result = import_text(text, table=name, key_column="sku")
     assert result.stdout.startswith("imported 2 rows in 1 tables at position "), result.stderr
+    assert read_tables(writer, name) == {name.encode(): EXPECTED_PRODUCTS}
+
+
+@pytest.mark.parametrize(
+    "text", [PRODUCTS, PRODUCTS.rstrip("\n"), 'name\tprice\tsku\n"Mug, ""large"""\t4.50\t007\n"Tee\nrot ü"\t\tA2\n']
+)
+def test_files_that_postgres_could_have_written_give_the_same_rows_with_a_format(import_text, writer, name, text):
+    assert "--format csv if they are empty strings" in import_text(text, table=name, key_column="sku").stderr
+    assert import_text(text, table=name, key_column="sku", format="csv").returncode == 0
     assert read_tables(writer, name) == {name.encode(): EXPECTED_PRODUCTS}
 
 

@@ -174,23 +174,36 @@ def test_a_resumed_import_repeats_the_refusal(import_text, tmp_path):
         assert (result.returncode, "--format postgres-csv" in result.stderr) == (1, True), result.stderr
 
 
+@pytest.mark.parametrize(("file_format", "expected_note"), [("csv", ""), ("postgres-csv", None)])
+def test_a_cell_that_may_be_null_needs_a_format(import_text, writer, name, file_format, expected_note):
+    text = "sku,note\nA,x\nB,\n"
+    result = import_text(text)
+    assert result.returncode == 1
+    assert 'input line 3: the column "note" has an empty cell' in result.stderr
+    assert f"--format {file_format} " in result.stderr
+    assert import_text(text, "--format", file_format).returncode == 0
+    assert read_json_rows(writer, name) == {"A": {"note": "x"}, "B": {"note": expected_note}}
+
+
 @pytest.mark.parametrize(
-    ("arguments", "expected_note", "warning_count"),
-    [((), "", 1), (("--format", "csv"), "", 0), (POSTGRES_CSV, None, 0)],
+    "text",
+    [
+        "sku,note\r\nA,\r\n",
+        "\ufeffsku,note\nA,\n",
+        "Products\nsku,note\nA,\n",
+        "sku,note,\nA,,\n",
+        "sku, note\nA,\n",
+        "sku,Unit price\nA,\n",
+    ],
 )
-def test_a_cell_that_may_be_null_gets_one_warning(import_text, writer, name, arguments, expected_note, warning_count):
-    result = import_text("sku,note\nA,x\nB,\nC,\n", *arguments)
-    assert (result.returncode, result.stderr.count("--format postgres-csv")) == (0, warning_count), result.stderr
-    assert result.stderr.count('input line 3: the column "note" has an empty cell') == warning_count
-    assert read_json_rows(writer, name) == {
-        "A": {"note": "x"},
-        "B": {"note": expected_note},
-        "C": {"note": expected_note},
-    }
+def test_empty_cell_of_a_spreadsheet_file_is_an_empty_string(import_text, writer, name, text):
+    result = import_text(text)
+    assert (result.returncode, "postgres" in result.stderr) == (0, False), result.stderr
+    assert list(read_json_rows(writer, name)["A"].values()) == [""]
 
 
 @pytest.mark.parametrize("text", ['sku,note\nA,""\n', "sku,note,\nA,x,\n,,\n", "sku,,note\nA,,x\n"])
-def test_quoted_empty_cells_and_padding_get_no_warning(import_text, text):
+def test_quoted_empty_cells_and_padding_need_no_format(import_text, text):
     result = import_text(text)
     assert (result.returncode, "postgres" in result.stderr) == (0, False), result.stderr
 

@@ -58,11 +58,25 @@ Result<std::vector<Column>> map_columns(const FieldMapping& mapping, Cells cells
   return columns;
 }
 
+// False for a header that COPY does not write, as those of Excel and Google Sheets. `text` is the start of the file.
+bool may_be_postgres_header(const Header& header, std::string_view text) {
+  const auto is_identifier = [](const std::string& name) {
+    return !name.empty() && std::ranges::all_of(name, [](unsigned char byte) {
+      return absl::ascii_isalnum(byte) || !absl::ascii_isascii(byte) || byte == '_' || byte == '$';
+    });
+  };
+  return header.first_line_index == 0 &&
+         text.substr(0, header.end_offset).find_first_of("\r ") == std::string_view::npos &&
+         std::ranges::all_of(header.cells, is_identifier);
+}
+
 class CsvParser final : public RecordParser {
  public:
-  CsvParser(const FieldMapping& mapping, std::optional<FileFormat> format, Header header, std::vector<Column> columns)
+  CsvParser(const FieldMapping& mapping, std::optional<FileFormat> format, Header header, std::vector<Column> columns,
+            bool may_be_postgres_csv)
       : mapping_(mapping),
         format_(format),
+        may_be_postgres_csv_(may_be_postgres_csv),
         header_(std::move(header)),
         columns_(std::move(columns)),
         empty_forms_(columns_.size()) {}
@@ -79,11 +93,10 @@ class CsvParser final : public RecordParser {
     return text.size();
   }
 
-  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record,
-                       WarningHandler handle_warning) const override {
+  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record) const override {
     return format_ == FileFormat::kPostgresText
-               ? parse_rows(PostgresTextReader(header_.dialect.separator, text), line, handle_record, handle_warning)
-               : parse_rows(CsvReader(header_.dialect, text), line, handle_record, handle_warning);
+               ? parse_rows(PostgresTextReader(header_.dialect.separator, text), line, handle_record)
+               : parse_rows(CsvReader(header_.dialect, text), line, handle_record);
   }
 
  private:
@@ -93,9 +106,11 @@ class CsvParser final : public RecordParser {
     return !format_ && (header_.dialect.separator == '\t' || has_one_column());
   }
 
-  Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record, WarningHandler handle_warning) const {
+  Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record) const {
     RecordAssembler assembler(mapping_, format_.value_or(FileFormat::kCsv));
     uint64_t empty_cell_line = 0;
+    uint64_t null_line = 0;
+    size_t null_index = 0;
     for (const uint64_t first_line = line; !reader.get_remaining_text().empty();) {
       line = first_line + reader.get_line_count();
       const Result<Cells> cells = reader.read_row();
@@ -108,22 +123,28 @@ class CsvParser final : public RecordParser {
       if (!format_ && std::ranges::any_of(*cells, &std::string::empty)) empty_cell_line = line;
       FSTORE_RETURN_IF_ERROR(add_cells(reader, *cells, assembler));
       FSTORE_RETURN_IF_ERROR(assembler.finish_record().and_then(handle_record));
-      if (empty_cell_line == line) report_possible_null(reader, handle_warning);
+      if (may_be_postgres_csv_ && empty_cell_line == line && null_line == 0) {
+        null_index = find_possible_null(reader);
+        if (null_index < columns_.size()) null_line = line;
+      }
     }
     if (empty_cell_line == 0) return {};
     line = empty_cell_line;
-    return check_empty_forms_agree();
+    FSTORE_RETURN_IF_ERROR(check_empty_forms_agree());
+    if (null_line == 0) return {};
+    line = null_line;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the column {} has an empty cell without quotes; pass --format postgres-csv if such cells are "
+                      "NULL, or --format csv if they are empty strings",
+                      quote_for_message(columns_[null_index].name));
   }
 
-  // A spreadsheet's empty cell and PostgreSQL's NULL are the same bytes, so this is no error. It warns once per file.
-  void report_possible_null(const auto& reader, WarningHandler handle_warning) const {
-    for (size_t index = 0; index < columns_.size() && reports_possible_null_; ++index) {
-      if (columns_[index].name.empty() || !reader.is_null(index) || !reports_possible_null_.exchange(false)) continue;
-      handle_warning(fmt::format(
-          "the column {} has an empty cell without quotes, and all such cells are imported as empty strings; "
-          "pass --format postgres-csv if they are NULL, or --format csv to omit this warning",
-          quote_for_message(columns_[index].name)));
-    }
+  // Returns the index of a cell of the current row, or the column count. A key or value cannot be NULL, so only a
+  // member of the JSON value has two meanings.
+  [[nodiscard]] size_t find_possible_null(const auto& reader) const {
+    size_t index = 0;
+    while (index < columns_.size() && (columns_[index].field || !reader.is_null(index))) ++index;
+    return index;
   }
 
   // With one column, COPY writes a row as an empty line.
@@ -208,20 +229,19 @@ class CsvParser final : public RecordParser {
 
   const FieldMapping& mapping_;
   std::optional<FileFormat> format_;
+  bool may_be_postgres_csv_;
   Header header_;
   std::multiset<std::string> normalized_names_ = normalize_names(header_.cells);
   std::string_view key_name_ = mapping_.get_field_name(kKeyField);
   std::vector<Column> columns_;
   mutable std::vector<std::atomic<uint8_t>> empty_forms_;  // By column: a bit for each form of empty cell that it had.
-  // An export, which has the column `encoding`, contains no NULL.
-  mutable std::atomic<bool> reports_possible_null_ =
-      !format_ && std::ranges::count(columns_, std::optional<Field>(kEncodingField), &Column::field) == 0;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
-                                                        std::string_view& text, uint64_t& line) {
+                                                        bool has_byte_order_mark, std::string_view& text,
+                                                        uint64_t& line) {
   std::optional<Header> header = find_header(mapping, format.value_or(FileFormat::kCsv), text);
   if (!header) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -234,8 +254,9 @@ Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapp
   FSTORE_RETURN_IF_ERROR(columns);
   FSTORE_RETURN_IF_ERROR(check_utf8(text.substr(0, header->end_offset)));
   line += header->line_count;
+  const bool may_be_postgres_csv = !has_byte_order_mark && may_be_postgres_header(*header, text);
   text.remove_prefix(header->end_offset);
-  return std::make_unique<CsvParser>(mapping, format, std::move(*header), std::move(*columns));
+  return std::make_unique<CsvParser>(mapping, format, std::move(*header), std::move(*columns), may_be_postgres_csv);
 }
 
 }  // namespace fstore::transfer

@@ -118,7 +118,8 @@ Status InputReader::create_parser(std::string_view& text) {
   if (text.substr(0, 2).find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "the input is binary or {}", kUtf16Description);
   }
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  const bool has_byte_order_mark = text.starts_with(kByteOrderMark);
+  if (has_byte_order_mark) text.remove_prefix(kByteOrderMark.size());
   const std::string& path = options_.paths[next_.origin.file_index];
   if (text.find_first_not_of(" \t\r\n") == std::string_view::npos && is_at_file_end_) {
     return make_error(ErrorCode::kInvalidArgument, "the input is empty");
@@ -128,7 +129,8 @@ Status InputReader::create_parser(std::string_view& text) {
     return {};
   }
   uint64_t line = 1;
-  Result<std::unique_ptr<RecordParser>> parser = create_csv_parser(options_.mapping, options_.format, text, line);
+  Result<std::unique_ptr<RecordParser>> parser =
+      create_csv_parser(options_.mapping, options_.format, has_byte_order_mark, text, line);
   next_.origin.line = line;
   FSTORE_RETURN_IF_ERROR(parser);
   if (line > 2) spdlog::info("the rows start at {}", describe_origin(options_, next_.origin));
@@ -175,19 +177,16 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
                    absl::FunctionRef<Status(const Record&, Origin)> handle_record) {
   uint64_t line = chunk.origin.line;
   const auto get_origin = [&] { return Origin{line, chunk.origin.file_index}; };
-  const auto log_warning = [&](std::string_view message) {
-    spdlog::warn("{}: {}", describe_origin(options, get_origin()), message);
-  };
   const auto check_and_handle_record = [&](const Record& record) {
     if (options.mapping.table && !options.mapping.key_columns.empty() && is_total_label(record.key)) {
-      log_warning(
-          fmt::format("the key {} looks like a sum below the rows, but is imported", quote_for_message(record.key)));
+      spdlog::warn("{}: the key {} looks like a sum below the rows, but is imported",
+                   describe_origin(options, get_origin()), quote_for_message(record.key));
     }
     return handle_record(record, get_origin());
   };
   Status status = check_export_is_complete(chunk.text).and_then([&] { return check_utf8(chunk.text); });
   if (status) {
-    status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record, log_warning);
+    status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record);
   } else {
     line += count_byte(chunk.text.substr(0, find_invalid_utf8(chunk.text)), chunk.parser->get_line_end());
   }

@@ -155,8 +155,7 @@ class JsonLinesParser final : public RecordParser {
 
   [[nodiscard]] size_t find_last_record_end(std::string_view text) const override { return text.rfind('\n') + 1; }
 
-  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record,
-                       WarningHandler /*handle_warning*/) const override {
+  Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record) const override {
     RecordAssembler assembler(mapping_, FileFormat::kJsonLines);
     json::basic_parser<MemberHandler> parser({.max_depth = kMaxDepth}, mapping_, assembler);
     for (; !text.empty(); ++line) {

@@ -11,7 +11,6 @@ namespace fstore::transfer {
 inline constexpr size_t kMaxColumnCount = 16384;
 
 using RecordHandler = absl::FunctionRef<Status(const Record&)>;
-using WarningHandler = absl::FunctionRef<void(std::string_view message)>;
 
 // The syntax of one input file. Threads can parse different parts of the file at once.
 class RecordParser {
@@ -23,18 +22,18 @@ class RecordParser {
   // Returns the length of the complete records at the start of `text`.
   [[nodiscard]] virtual size_t find_last_record_end(std::string_view text) const = 0;
   // Parses whole records of valid UTF-8. `line` starts as the number of the first line of `text`. During a call of
-  // a handler, and after an error, it is the first line of the record.
-  virtual Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record,
-                               WarningHandler handle_warning) const = 0;
+  // `handle_record`, and after an error, it is the first line of the record.
+  virtual Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record) const = 0;
 };
 
 // `mapping` must outlive the parsers.
 std::unique_ptr<RecordParser> create_json_lines_parser(const FieldMapping& mapping);
 // Finds the header and the separator in `text`, the start of a file, and removes the header and what precedes it.
-// `line` advances with it or, after an error, to the line at fault. Without a `format`, the file is CSV. Evidence
-// that it is from PostgreSQL is then an error, and the first cell that would be NULL there gets a warning.
+// `line` advances with it or, after an error, to the line at fault. Without a `format`, the file is CSV unless it may
+// be from PostgreSQL, which is an error.
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
-                                                        std::string_view& text, uint64_t& line);
+                                                        bool has_byte_order_mark, std::string_view& text,
+                                                        uint64_t& line);
 
 // Removes the first line from `text`, and returns it with its `line_end`.
 inline std::string_view take_line(std::string_view& text, char line_end) {

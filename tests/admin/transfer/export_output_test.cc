@@ -16,17 +16,16 @@ namespace {
 Result<size_t> parse_text(FileFormat format, std::string_view text) {
   const FieldMapping mapping;
   uint64_t line = 1;
-  const auto parser = format == FileFormat::kCsv ? create_csv_parser(mapping, std::nullopt, text, line)
-                                                 : create_json_lines_parser(mapping);
+  const auto parser = format == FileFormat::kCsv
+                          ? create_csv_parser(mapping, std::nullopt, /*has_byte_order_mark=*/false, text, line)
+                          : create_json_lines_parser(mapping);
   FSTORE_RETURN_IF_ERROR(parser);
   size_t count = 0;
   const auto count_record = [&](const Record& /*record*/) {
     ++count;
     return Status();
   };
-  return (*parser)
-      ->parse_records(text, line, count_record, [](std::string_view message) { ADD_FAILURE() << message; })
-      .map([&] { return count; });
+  return (*parser)->parse_records(text, line, count_record).map([&] { return count; });
 }
 
 TEST(ExportOutputTest, AnUnfinishedStreamNeverParses) {
