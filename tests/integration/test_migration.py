@@ -5,7 +5,8 @@ import re
 import pytest
 
 from harness.client import LATEST, get_error_code
-from harness.releases import assert_stops_at_newer_format, restart_with_binary, start_released_primary
+from harness.releases import assert_stops_at_newer_format, restart_with_binary, start_released_primary, upload_fixture
+from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, generate_tables, read_tables, run_command, run_successfully, write_tables
 from harness.waiting import wait_until
 from harness.workload import Workload
@@ -101,3 +102,28 @@ def test_purge_names_the_disks_that_an_old_primary_did_not_record(cluster, binar
     assert result.returncode == 0, result.stdout
     restart_with_binary(primary, binary)
     run_successfully(cluster, "purge")
+
+
+def test_repeated_copy_keeps_the_format_of_the_backup_until_the_source_is_upgraded(cluster, binary, released_binary):
+    cluster.start_store()
+    backup_url = format_store_url(cluster.store_port)
+    source_url = backup_url + "-source"
+    primary = cluster.start_primary(store=source_url, create_format=4)
+
+    def copy_database(copy_binary):
+        cluster.binary = copy_binary
+        run_successfully(cluster, "copy", store=source_url, to=backup_url)
+        cluster.binary = released_binary
+        return run_command(cluster, "inspect", verify=True)
+
+    assert copy_database(released_binary).returncode == 0
+    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
+    assert copy_database(binary).returncode == 0
+    cluster.binary = binary
+    run_successfully(cluster, "upgrade", store=source_url)
+    assert "format version 5" in copy_database(binary).stderr
+
+
+def test_versions_only_accepts_a_backup_of_format_3(cluster):
+    upload_fixture(cluster, "backup-0.3.0")
+    assert "the bucket is not versioned" in run_successfully(cluster, "purge", versions_only=True)

@@ -15,7 +15,6 @@ namespace fstore {
 namespace {
 
 constexpr Duration kWarningInterval = 5s;
-constexpr Duration kReplyTimeout = 15s;  // Above the default --write-timeout of a node.
 constexpr std::array<std::string_view, 6> kTransientErrorCodes = {"READONLY",      "LOADING", "UNAVAILABLE",
                                                                   "INDETERMINATE", "STALE",   "BEHIND"};
 
@@ -130,7 +129,7 @@ Status DatabaseClient::check_rights_once(const std::vector<std::string_view>& co
   // A full store has no space for the challenge. A refusal counts even so.
   if (has_error_code(replies, ErrorCode::kStoreFull)) {
     const auto connect = [&](const Root& root) {
-      return client::BlockingClient::connect(root.primary_address, kReplyTimeout, options_.connector);
+      return client::BlockingClient::connect(root.primary_address, options_.reply_timeout, options_.connector);
     };
     if (auto connection = read_root_once().and_then(connect)) replies = exchange_commands(*connection, commands, 3);
     if (!replies) return verification;
@@ -150,7 +149,7 @@ Result<client::BlockingClient> DatabaseClient::connect_to_primary() {
   FSTORE_RETURN_IF_ERROR(root);
   if (root->primary_address.empty()) return make_error(ErrorCode::kUnavailable, "the database has no primary yet");
   Result<client::BlockingClient> connection =
-      client::BlockingClient::connect(root->primary_address, kReplyTimeout, options_.connector);
+      client::BlockingClient::connect(root->primary_address, options_.reply_timeout, options_.connector);
   const Result<bool> is_same_store = connection.and_then([&](auto& node) { return verifier_->verify_node(node); });
   FSTORE_RETURN_IF_ERROR(is_same_store.map_error(name_primary));
   if (*is_same_store) return connection;

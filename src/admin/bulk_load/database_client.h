@@ -19,6 +19,7 @@ struct DatabaseClientOptions {
   S3Options store{.retries_refusals = true};
   client::Connector connector;
   Duration retry_timeout = 2min;  // For one request to the store or the primary.
+  Duration reply_timeout = 15s;   // Of the primary. Above the default --write-timeout of a node.
   // A lower limit for replies that fail their checksum, since the stored object may be damaged.
   std::optional<Duration> corruption_timeout = 10s;
   StoreAccess access = StoreAccess::kWrite;

@@ -212,9 +212,13 @@ The exit status is 3 if a node was not reached, objects that the history does no
 old versions in a versioned bucket may keep the rows.)");
   command.callback([arguments, &exit_code] {
     bool is_complete = true;
-    // A request that is being retried makes no progress either.
-    Duration& retry_timeout = arguments->connection.database.retry_timeout;
-    retry_timeout = std::min(retry_timeout, arguments->options.timeout);
+    // A request that is being retried, or has no reply, makes no progress either.
+    DatabaseClientOptions& client_options = arguments->connection.database;
+    client_options.retry_timeout = std::min(client_options.retry_timeout, arguments->options.timeout);
+    client_options.store.max_request_timeout = arguments->options.timeout;
+    client_options.reply_timeout = std::min(client_options.reply_timeout, arguments->options.timeout);
+    // It needs no primary and writes no object of a stored format, so it also accepts the formats that are only read.
+    if (arguments->is_versions_only) client_options.access = StoreAccess::kRead;
     exit_code = run_with_database(arguments->connection, [&](DatabaseClient& database) {
       return run_purge(database, *arguments).map([&](bool result) { is_complete = result; });
     });

@@ -60,8 +60,9 @@ class DatabaseRewriter {
   Task<Result<Position>> find_log_end() {
     const Result<Root> root = co_await inspect::read_root(store_);
     FSTORE_CO_RETURN_IF_ERROR(root);
-    co_return allow_retry_if_collected(
-        co_await replay_log(store_, *root, root->checkpoint.point, {}, [](const Segment&) { return Status(); }));
+    co_return allow_retry_if_collected(co_await replay_log(store_, *root, root->checkpoint.point, {},
+                                                           [](const Segment&) { return Status(); },
+                                                           {std::min(options_.timeout, RetryLimit().timeout)}));
   }
 
   Task<Status> load_catalog(Position min_position) {

@@ -63,6 +63,8 @@ void RequestRunner::enqueue_call(std::unique_ptr<Call> call) {
     return;
   }
   call->deadline = loop_.get_time() + options_.request_timeout;
+  call->max_deadline = loop_.get_time() + options_.max_request_timeout +
+                       get_transfer_time(get_body_size(call->request), kMinBytesPerSecond);
   loop_.post([this, queued = std::move(call)]() mutable {
     queue_.push_back(std::move(queued));
     start_worker();
@@ -134,7 +136,8 @@ Task<> RequestRunner::run_call(Call& call) {
     const bool is_refused = code == ErrorCode::kPermissionDenied || code == ErrorCode::kInvalidArgument;
     const bool is_transient = code == ErrorCode::kUnavailable || awaits_credentials ||
                               (is_refused && options_.retries_refusals && attempt_count < kMaxRefusalCount);
-    if (!is_transient || attempt_count == kMaxAttemptCount || loop_.get_time() + delay >= call.deadline) {
+    if (!is_transient || attempt_count == kMaxAttemptCount ||
+        loop_.get_time() + delay >= std::min(call.deadline, call.max_deadline)) {
       if (is_bucket_missing && !*options_.has_seen_bucket) {
         co_return fail_call(call, ErrorCode::kInvalidArgument, cause + "; create the bucket first");
       }
@@ -209,7 +212,8 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
         progress_time = now;
       }
     }
-    const TimePoint deadline = call.deadline + get_transfer_time(transferred_size, kMinBytesPerSecond);
+    const TimePoint deadline =
+        std::min(call.deadline, call.max_deadline) + get_transfer_time(transferred_size, kMinBytesPerSecond);
     // Socket buffers that filled slowly also drain slowly.
     const Duration drain_time =
         request.body ? std::min(progress_time - start_time, options_.request_timeout) : Duration();

@@ -51,6 +51,7 @@ struct RequestRunnerOptions {
   size_t max_queue_length = 0;
   Duration stall_timeout{};
   Duration request_timeout{};
+  Duration max_request_timeout{};
 };
 
 // Runs requests on its own thread and connections: queueing, signing, timeouts, retries and
@@ -87,6 +88,7 @@ class RequestRunner {
 
     S3Request request;
     TimePoint deadline;
+    TimePoint max_deadline;
   };
 
   template <typename T>

@@ -62,7 +62,8 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Endpo
                               .is_limited_by_downloads = priority == Priority::kBackground,
                               .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
                               .stall_timeout = options.stall_timeout * limits.timeout_factor,
-                              .request_timeout = options.request_timeout * limits.timeout_factor};
+                              .request_timeout = options.request_timeout * limits.timeout_factor,
+                              .max_request_timeout = options.max_request_timeout};
   return result;
 }
 

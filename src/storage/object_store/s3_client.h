@@ -29,6 +29,8 @@ struct S3Options {
   Duration stall_timeout = 1500ms;
   // Bounds a call, including queueing and retries, plus 1 s for each MiB of its body. Tripled for kBackground.
   Duration request_timeout = 10s;
+  // Bounds a call whatever extends `request_timeout`, plus the time of its body at the lowest accepted rate.
+  Duration max_request_timeout = 1h;
   // Duplicates a small kControl or kRead GET that is slower than nearly all recent ones.
   bool use_hedging = true;
   // Repeats a request a few times after a status that is normally final. For tools, which would otherwise exit.
