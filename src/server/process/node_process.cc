@@ -71,6 +71,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   adoption_loop_.post(lower_current_thread_priority_slightly);
   checkpoint_loop_.post(lower_current_thread_priority_slightly);
   node_->start();
+  control_loop_.enable_precise_timers();  // Batches and probes are paced in fractions of a millisecond.
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");
