@@ -1,16 +1,22 @@
 """The one way in which benchmarks start a page store, nodes and routers."""
 
 import itertools
+import json
 import socket
+import subprocess
+import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from bench.machine import WAIT_TIMEOUT_S, MeasurementError, Server
+from bench.machine import WAIT_TIMEOUT_S, MeasurementError, Server, run_command
 from bench.settings import Metrics, Options
 from harness.client import Client
-from harness.cluster import Cluster, Node
-from harness.ports import LOOPBACK
+from harness.cluster import Cluster, Node, format_options
+from harness.log_node import spawn_log_node
+from harness.ports import LOOPBACK, format_address, is_listening
+from harness.process import Process, build_environment
 from harness.router import spawn_router
+from harness.store import format_store_url
 from harness.waiting import wait_until
 
 CLIENT_USER = "admin"
@@ -23,12 +29,16 @@ class MeasuredCluster(Cluster):
 
     def __init__(self, binary: Path, directory: Path, ports: Iterator[int]) -> None:
         self._ports = ports
+        self._generator = binary
+        self.round_trip_us = 0  # Applies to the servers that start afterwards.
         directory.mkdir(parents=True, exist_ok=True)
         super().__init__(binary, directory)
         self.default_node_options = {}
         self.connect: Callable[[int], Client] = Client  # Takes a port, and logs in if that is required.
         self._client_options: Options = {}
         self._router_options: Options = {}
+        self._log_node_options: Options = {}
+        self._log_node_addresses: dict[Node, str] = {}
 
     def require_login(self, uses_tls: bool) -> None:
         """Applies to the nodes and routers that start afterwards."""
@@ -51,6 +61,8 @@ class MeasuredCluster(Cluster):
         self.connect = connect
         self.default_node_options |= select_options(credentials.get_node_options())
         self._router_options = select_options(credentials.get_node_options()) | {"users_file": False}
+        server_options = select_options(credentials.get_node_options())
+        self._log_node_options = server_options | dict.fromkeys(credentials.get_client_options("node"), False)
         self._client_options = select_options(credentials.get_client_options(CLIENT_USER))
 
     def get_client_options(self) -> Options:
@@ -71,6 +83,39 @@ class MeasuredCluster(Cluster):
 
         wait_until(is_filled, f"the disk of {node} has its share of the database", WAIT_TIMEOUT_S)
 
+    def start_delay_proxy(self, target_port: int, port: int = 0) -> int:
+        """Returns the port at which other servers reach `target_port`."""
+        if not self.round_trip_us:
+            return target_port
+        port = port or self.reserve_ports()
+        options: Options = {"listen": format_address(port), "target": format_address(target_port)}
+        options["delay"] = f"{self.round_trip_us // 2}us"
+        arguments = [self._generator, "bench", "delay-proxy", *format_options(options)]
+        self.own_process(Process(arguments, self.directory / f"delay-proxy-{port}.log"))
+        wait_until(lambda: is_listening(port), f"the proxy listens on port {port}")
+        return port
+
+    def spawn_node(self, command: str, use_proxies: bool = False, **options: object) -> Node:
+        if use_proxies or not self.round_trip_us:
+            return super().spawn_node(command, use_proxies, **options)
+        proxy_port = self.reserve_ports()
+        node = super().spawn_node(command, False, **options | {"advertise": format_address(proxy_port)})
+        self.start_delay_proxy(node.port, proxy_port)
+        return node
+
+    def start_log_node(self, data_directory: Path) -> Node:
+        options = self._log_node_options | {"data_dir": data_directory, "zone": data_directory.name}
+        node = spawn_log_node(self, **options)
+        wait_until(lambda: is_listening(node.port), f"{node} listens")
+        self._log_node_addresses[node] = format_address(self.start_delay_proxy(node.port))
+        return node
+
+    def set_log_members(self, log_nodes: Sequence[Node]) -> None:
+        """Returns once writes commit on `log_nodes`, or without any in the store."""
+        options: Options = {"store": format_store_url(self.store_port), "store-only": not log_nodes}
+        options["nodes"] = ",".join(self._log_node_addresses[node] for node in log_nodes) or False
+        run_command(self.binary, "log", *format_options(options | self._client_options), env=build_environment())
+
     def start_router(self, **options: object) -> Node:
         router = spawn_router(
             self, [node.address for node in self.nodes], **{"threads": False} | self._router_options | options
@@ -82,6 +127,16 @@ class MeasuredCluster(Cluster):
         ports = list(itertools.islice(self._ports, port_count))
         check_ports_are_free(ports)
         return ports[0]
+
+
+def supports_log_nodes(binary: Path) -> bool:
+    return "--nodes" in subprocess.run([binary, "log", "--help"], capture_output=True, text=True).stdout
+
+
+def fetch_store_counters(address: str, timeout_s: float = WAIT_TIMEOUT_S) -> Metrics:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/_stats", timeout=timeout_s) as response:
+        return dict(json.load(response))
 
 
 def check_ports_are_free(ports: Sequence[int]) -> None:

@@ -1,7 +1,6 @@
 """The division of the CPUs, their utilization, and child processes that are confined to some of them."""
 
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -29,28 +28,32 @@ class CpuLayout:
     followers: list[list[int]]
     proxy: list[int]
     readers: list[int]  # The generator's reader threads. Empty if all processes share the CPUs.
-    others: list[int]  # The primary, the page store and the rest of the generator.
+    others: list[int]  # The page store, the log nodes and the rest of the generator.
+    primary: list[int]
 
     @property
     def all_cpus(self) -> list[int]:
-        return sorted({*self.proxy, *self.readers, *self.others}.union(*self.followers))
+        return sorted({*self.proxy, *self.readers, *self.others, *self.primary}.union(*self.followers))
 
 
-def divide_cpus(follower_count: int, follower_cpu_count: int, proxy_cpu_count: int | None) -> CpuLayout:
+def divide_cpus(
+    follower_count: int, follower_cpu_count: int, proxy_cpu_count: int | None, primary_cpu_count: int
+) -> CpuLayout:
     """Divides this process's CPUs. A `proxy_cpu_count` of None is a quarter of those that the followers leave."""
     cpus = sorted(os.sched_getaffinity(0))
     share = min(follower_cpu_count, len(cpus) // 2 // follower_count)
     free_count = len(cpus) - share * follower_count
     proxy_count = max(1, free_count // 4) if proxy_cpu_count is None else proxy_cpu_count
-    if share == 0 or len(cpus) < MIN_DIVIDED_CPU_COUNT or free_count - proxy_count < 2:
-        return CpuLayout([cpus] * follower_count, cpus[:proxy_cpu_count], [], cpus)
+    if share == 0 or len(cpus) < MIN_DIVIDED_CPU_COUNT or free_count - proxy_count - primary_cpu_count < 2:
+        return CpuLayout([cpus] * follower_count, cpus[:proxy_cpu_count], [], cpus, cpus)
 
     def take_cpus(count: int) -> list[int]:
         return sorted(cpus.pop() for _ in range(count))
 
     followers, proxy = [take_cpus(share) for _ in range(follower_count)], take_cpus(proxy_count)
+    primary = take_cpus(primary_cpu_count)
     readers = take_cpus(min(max(READER_CPU_COUNT, 2 * follower_count), len(cpus) // 2))
-    return CpuLayout(followers, proxy, readers, cpus)
+    return CpuLayout(followers, proxy, readers, cpus, primary or cpus)
 
 
 def get_boot_time_s() -> float:
@@ -142,12 +145,6 @@ class Server:
     def wait_for_listener(self) -> "Server":
         self.process.wait_until(lambda: is_listening(self.port))
         return self
-
-
-def find_program(name: str) -> Path:
-    if not (path := shutil.which(name)):
-        raise MeasurementError(f"{name} is not on PATH; docs/benchmarking.md shows how to install it")
-    return Path(path).absolute()
 
 
 def run_command(*arguments: object, **options: Any) -> str:

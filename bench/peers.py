@@ -1,21 +1,24 @@
 """How the systems that fstore is compared with are loaded, started and tuned. See docs/benchmarking.md."""
 
+import json
 import os
 import re
 import shutil
 import signal
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
-from bench.machine import MeasurementError, Server, find_program, pin_threads, run_command
+from bench.machine import MeasurementError, Server, pin_threads, run_command
+from bench.programs import find_postgresql_program, find_program
 from bench.settings import Options, Settings
 from bench.systems import System
 from harness.client import Client
 from harness.cluster import format_options
-from harness.ports import LOOPBACK
+from harness.ports import LOOPBACK, format_address
 
 
 def fetch_info(server: Server) -> dict[str, str]:
@@ -42,7 +45,7 @@ class Kvrocks(System):
             "rocksdb.cache_index_and_filter_blocks": "no",
             "rocksdb.partition_filters": "no",
             "rocksdb.max_open_files": -1,
-            "rocksdb.write_options.disable_wal": "yes",
+            "rocksdb.write_options.disable_wal": "no" if self.settings.durable_peers else "yes",
             "slowlog-log-slower-than": -1,
         }
         return options | dict(self.settings.kvrocks_option)
@@ -65,7 +68,8 @@ class Kvrocks(System):
         self.server.process.wait_until(lambda: fetch_info(self.server)["is_compacting"] == "no")
 
     def start_servers(self) -> None:
-        self._start_server(self.settings.cpus.followers[0])
+        cpus = self.settings.cpus
+        self._start_server(cpus.primary if self.settings.primary_cpus else cpus.followers[0])
         self.followers = [self.server]
 
     def get_target_options(self) -> Options:
@@ -97,8 +101,8 @@ class Valkey(ReplicatedPeer):
         return Server(self.start_process(role, arguments, cpus, cwd=self.files_directory), port).wait_for_listener()
 
     def start_servers(self) -> None:
-        self.primary = self._start_server("primary", [], self.settings.cpus.others)
-        source = ["--replicaof", LOOPBACK, self.primary.port]
+        self.primary = self._start_server("primary", [], self.settings.cpus.primary)
+        source = ["--replicaof", LOOPBACK, self.cluster.start_delay_proxy(self.primary.port)]
         self.followers = [
             self._start_server(f"replica-{index}", [*source, "--io-threads", len(cpus)], cpus)
             for index, cpus in enumerate(self.settings.cpus.followers)
@@ -125,6 +129,13 @@ class Valkey(ReplicatedPeer):
 class Postgresql(ReplicatedPeer):
     stop_signal = signal.SIGQUIT  # The postmaster then ends its children.
     SESSIONS_PER_CORE = 2
+    # As with three log nodes, a commit is on two disks.
+    DURABLE_SETTINGS: ClassVar = {
+        "fsync": "on",
+        "full_page_writes": "on",
+        "synchronous_commit": "on",
+        "synchronous_standby_names": "'ANY 1 (*)'",
+    }
 
     @staticmethod
     def _get_user_options() -> dict[str, Any]:
@@ -132,7 +143,7 @@ class Postgresql(ReplicatedPeer):
         return {"user": "nobody", "group": "nogroup", "extra_groups": []} if os.geteuid() == 0 else {}
 
     def _run_tool(self, name: str, *arguments: object) -> str:
-        tool = find_program(name)
+        tool = find_postgresql_program(name)
         return run_command(tool, "-U", "postgres", *arguments, cwd=self.files_directory, **self._get_user_options())
 
     def _run_query(self, server: Server, query: str) -> str:
@@ -140,7 +151,7 @@ class Postgresql(ReplicatedPeer):
 
     def _start_server(self, role: str, cpus: Sequence[int]) -> Server:
         port = self.cluster.reserve_ports()
-        arguments = [find_program("postgres"), "-D", role, "-p", port]
+        arguments = [find_postgresql_program("postgres"), "-D", role, "-p", port]
         server = Server(
             self.start_process(role, arguments, cpus, cwd=self.files_directory, **self._get_user_options()), port
         )
@@ -156,10 +167,13 @@ class Postgresql(ReplicatedPeer):
         with (self.files_directory / "primary/postgresql.conf").open("a") as configuration:
             configuration.write(Path(__file__).with_name("postgresql.conf").read_text())
             configuration.write(f"shared_buffers = {self.settings.data_mib * 3 // 2 + 1024}MB\n")
-        self.primary = self._start_server("primary", self.settings.cpus.others)
+            if self.settings.durable_peers:
+                configuration.writelines(f"{name} = {value}\n" for name, value in self.DURABLE_SETTINGS.items())
+        self.primary = self._start_server("primary", self.settings.cpus.primary)
+        source_port = self.cluster.start_delay_proxy(self.primary.port)
         self.followers = []
         for index, cpus in enumerate(self.settings.cpus.followers):
-            source = ["-h", LOOPBACK, "-p", self.primary.port, "--checkpoint=fast", "--create-slot", f"--slot=s{index}"]
+            source = ["-h", LOOPBACK, "-p", source_port, "--checkpoint=fast", "--create-slot", f"--slot=s{index}"]
             self._run_tool("pg_basebackup", *source, "-D", f"replica-{index}", "--write-recovery-conf", "--no-sync")
             self.followers.append(self._start_server(f"replica-{index}", cpus))
         self.run_loader(self.get_target_options())
@@ -182,4 +196,45 @@ class Postgresql(ReplicatedPeer):
             pin_threads(sorted(backend_ids), cpus)
 
 
-PEERS: dict[str, Callable[[str, Settings], System]] = {"kvrocks": Kvrocks, "valkey": Valkey, "postgresql": Postgresql}
+class Etcd(ReplicatedPeer):
+    """Three members with their defaults, which sync each commit. Clients use the JSON gateway of the leader."""
+
+    MEMBER_COUNT = 3
+
+    def _is_leader(self, member: Server) -> bool:
+        with closing(HTTPConnection(LOOPBACK, member.port)) as connection:
+            connection.request("POST", "/v3/maintenance/status", "{}")
+            status = json.load(connection.getresponse())
+        return "leader" in status and status["leader"] == status["header"]["member_id"]
+
+    def start_servers(self) -> None:
+        shutil.rmtree(self.files_directory)
+        self.files_directory.mkdir()
+        peer_ports = [self.cluster.reserve_ports() for _ in range(self.MEMBER_COUNT)]
+        urls = [f"http://{format_address(self.cluster.start_delay_proxy(port))}" for port in peer_ports]
+        cpus, members = self.settings.cpus, []
+        for index, (peer_port, url) in enumerate(zip(peer_ports, urls, strict=True)):
+            port = self.cluster.reserve_ports()
+            options: Options = {
+                "name": index,
+                "listen-client-urls": f"http://{format_address(port)}",
+                "advertise-client-urls": f"http://{format_address(port)}",
+                "listen-peer-urls": f"http://{format_address(peer_port)}",
+                "initial-advertise-peer-urls": url,
+                "initial-cluster": ",".join(f"{name}={member_url}" for name, member_url in enumerate(urls)),
+                "quota-backend-bytes": 8 << 30,
+            }
+            arguments = [find_program("etcd"), *format_options(options)]
+            member_cpus = sorted({*cpus.others, *cpus.primary}.union(*cpus.followers))
+            members.append(Server(self.start_process("member", arguments, member_cpus, cwd=self.files_directory), port))
+        members[0].process.wait_until(lambda: any(list(map(self._is_leader, members))))
+        *self.followers, self.primary = sorted(members, key=self._is_leader)
+        self.run_loader(self.get_target_options())
+
+
+PEERS: dict[str, Callable[[str, Settings], System]] = {
+    "kvrocks": Kvrocks,
+    "valkey": Valkey,
+    "postgresql": Postgresql,
+    "etcd": Etcd,
+}

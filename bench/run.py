@@ -13,7 +13,21 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from bench.fleet.command import add_fleet_commands, run_fleet_command
 from bench.machine import MeasurementError
 from bench.runner import run_scenario
-from bench.scenarios import backup, capacity, failover, overload, peak, restart, router, shop, soak
+from bench.scenarios import (
+    applications,
+    backup,
+    capacity,
+    commit,
+    failover,
+    overload,
+    peak,
+    restart,
+    router,
+    shop,
+    slow_follower,
+    soak,
+    write_rate,
+)
 from bench.settings import Settings, add_common_options, complete_settings
 
 SCENARIOS = {
@@ -23,6 +37,14 @@ SCENARIOS = {
     "steady": shop.STEADY,
     "peak": peak.PEAK,
     "contended-row": peak.CONTENDED_ROW,
+    "applications": applications.APPLICATIONS,
+    "commit": commit.COMMIT,
+    "bill": commit.BILL,
+    "log-faults": commit.LOG_FAULTS,
+    "store-outage": commit.STORE_OUTAGE,
+    "write-rate": write_rate.SHOP,
+    "scattered-write-rate": write_rate.SCATTERED,
+    "slow-follower": slow_follower.SLOW_FOLLOWER,
     "capacity": capacity.CAPACITY,
     "restart": restart.RESTART,
     "failover": failover.FAILOVER,

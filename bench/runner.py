@@ -15,7 +15,7 @@ from bench.peers import PEERS
 from bench.scenario import Scenario
 from bench.settings import Metrics, Settings
 from bench.summary import format_metrics, format_summary
-from bench.systems import Fstore, NullServer, System
+from bench.systems import Fstore, NullServer, Roofline, System
 from bench.verdict import format_verdict
 from bench.workload import run_generator
 
@@ -48,9 +48,13 @@ def create_directory(parent: Path, settings: Settings, stack: ExitStack) -> Path
 def create_systems(settings: Settings) -> Iterator[System]:
     for name in settings.systems:
         if name == "fstore":
-            yield from (Fstore(label, settings, binary) for label, binary in settings.fstore)
+            for label, binary in settings.fstore:
+                yield Fstore(label, settings, binary, settings.log_nodes, settings.latency_profile)
+        elif name in ("store-only", "s3-express"):
+            profile = settings.latency_profile if name == "store-only" else name
+            yield Fstore(name, settings, settings.fstore[-1][1], 0, profile)
         else:
-            yield NullServer(name, settings) if name == "null" else PEERS[name](name, settings)
+            yield (PEERS | {"null": NullServer, "roofline": Roofline})[name](name, settings)
 
 
 def warm_up_caches(system: System) -> None:
@@ -64,6 +68,7 @@ def run_round(scenario: Scenario, system: System, path: str, round_number: int, 
     """Updates `results` and its file as it goes. One system's failure does not end the measurement of the others."""
     name = system.name if path == "direct" else f"{system.name} {path}"
     label = f"{name} round {round_number}"
+    has_failed = False
     try:
         with system.run_servers(path):
             warm_up_caches(system)
@@ -75,7 +80,8 @@ def run_round(scenario: Scenario, system: System, path: str, round_number: int, 
                 results.write_file(system.settings.output_directory)
     except (MeasurementError, AssertionError, OSError, subprocess.CalledProcessError) as error:
         results.record_error(f"{label}: {error} {getattr(error, 'stderr', '')}")
-    if system.settings.reload:
+        has_failed = True  # The store may still name log nodes, whose disks are deleted.
+    if system.settings.reload or (has_failed and system.settings.log_nodes):
         system.delete_data()
 
 

@@ -17,7 +17,9 @@ P99_LIMIT_MS = 5
 MIN_DATA_TO_MEMORY_RATIO = 12
 APPENDED_MIB_PER_S = 3
 GARBAGE_MIB = 1024  # The packs that are released but still retained.
-SYSTEMS = ["null", "fstore", "kvrocks", "valkey", "postgresql"]
+# The first two are fstore without log nodes: on --latency-profile, and on the profile of that name.
+SYSTEMS = ["store-only", "s3-express", "fstore", "null", "roofline", "kvrocks", "valkey", "postgresql", "etcd"]
+LOG_NODE_COUNT = 0  # In the scenarios that have log nodes by default.
 # How clients reach fstore. A part that starts with "no-" is an option of the router.
 PATHS = ["direct", "tls", "haproxy", "router", "router+tls"]
 PATHS += [f"router+no-{name}" for name in ("hedging", "ejection", "affinity", "hedging+no-ejection")]
@@ -86,11 +88,15 @@ def add_common_options(parser: argparse.ArgumentParser) -> None:
     add("--merchants", 2000, "merchants, with 8 tables each")
     add("--followers", 1, "followers, which share one device and at most half of the CPUs")
     add("--follower-cpus", 4, "CPUs of each follower, at most")
+    add("--primary-cpus", 0, "CPUs of the primary or of Kvrocks; with 0 the primary shares those of the store")
     add("--proxy-cpus", 0, "CPUs of the router or HAProxy; 0 is a quarter of those that the followers leave")
     add("--cached", False, "keep all rows in each follower's memory, without a disk cache")
     add("--memory-mib", 0, f"of a follower; 0 is 1/{MIN_DATA_TO_MEMORY_RATIO} of the data, or twice it with --cached")
     add("--disk-mib", 0, "of a follower; 0 is twice the data and 1 GiB")
     add("--pinned", False, "give each follower one reader thread per CPU, pinned to it")
+    add("--log-nodes", 0, "log nodes on which writes commit; a binary of 0.4.0 runs without them")
+    add("--round-trip-us", 0, "round-trip time that proxies add between servers; clients connect directly")
+    add("--durable-peers", False, "give PostgreSQL fsync and a synchronous standby, and Kvrocks its write-ahead log")
     add("--users", False, "make clients and nodes log in")
     add("--history", True, "keep the default history; without it, the retention is also cut to 10 s")
     add("--latency-profile", "s3", "of the page store")
@@ -131,4 +137,4 @@ def complete_settings(parser: argparse.ArgumentParser, settings: Settings) -> No
     settings.disk_mib = settings.disk_mib or 2 * final_data_mib + GARBAGE_MIB
     settings.store_directory = settings.store_directory or settings.directory
     proxy_cpu_count = (settings.proxy_cpus or None) if set(settings.paths) - {"direct", "tls"} else 0
-    settings.cpus = divide_cpus(settings.followers, settings.follower_cpus, proxy_cpu_count)
+    settings.cpus = divide_cpus(settings.followers, settings.follower_cpus, proxy_cpu_count, settings.primary_cpus)

@@ -7,6 +7,12 @@ from bench.settings import Metrics
 
 # Only results.json has these.
 UNPRINTED_METRICS = {"intervals", "kernel_cache", "report_path", "samples", "seconds", "steps"}
+MAX_PADDED_TABLE_SIZE = 1400
+
+
+def describe_latencies(latencies_ms: Sequence[float]) -> Metrics:
+    values = sorted(latencies_ms)
+    return {f"p{percent}_ms": values[len(values) * percent // 100] for percent in (50, 99) if values}
 
 
 def format_value(value: object) -> str:
@@ -35,14 +41,26 @@ def format_range(runs: Sequence[Metrics], field: str) -> str:
 
 def format_summary(runs: Sequence[Metrics], figures: Sequence[str]) -> str:
     """Returns a Markdown table of the lowest and the highest value over the rounds. Its longer side is vertical."""
-    has_phases = len({run["phase"] for run in runs}) > 1
+    phases = list(dict.fromkeys(run["phase"] for run in runs))
     groups = defaultdict(list)
-    for run in sorted(runs, key=lambda run: str(run["phase"])):
-        groups[f"{run['phase']}: {run['system']}" if has_phases else run["system"]].append(run)
+    for run in sorted(runs, key=lambda run: phases.index(run["phase"])):
+        groups[f"{run['phase']}: {run['system']}" if len(phases) > 1 else run["system"]].append(run)
     figures = [name for name in figures if format_range(runs, name)]
     rows = [["", *figures]]
     rows += [[label, *(format_range(group, name) for name in figures)] for label, group in groups.items()]
-    return format_rows(rows if len(groups) > len(figures) else [list(column) for column in zip(*rows, strict=True)])
+    table = format_rows(rows if len(groups) > len(figures) else [list(column) for column in zip(*rows, strict=True)])
+    return table if len(table) <= MAX_PADDED_TABLE_SIZE else format_compact_summary(runs, figures)
+
+
+def format_compact_summary(runs: Sequence[Metrics], figures: Sequence[str]) -> str:
+    """Has a row for each phase and a column for each system. A cell has all `figures`, and "." for an absent one."""
+    systems, phases = (list(dict.fromkeys(run[name] for run in runs)) for name in ("system", "phase"))
+    lines = [f"Each cell: {' '.join(figures)}", " | ".join(["phase", *systems])]
+    for phase in phases:
+        groups = ([run for run in runs if (run["system"], run["phase"]) == (system, phase)] for system in systems)
+        cells = (" ".join(format_range(group, name) or "." for name in figures).rstrip(" .") for group in groups)
+        lines.append(" | ".join([phase, *cells]))
+    return "\n".join(lines)
 
 
 def format_rows(rows: list[list[str]]) -> str:

@@ -12,10 +12,11 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
-from bench.cluster import MeasuredCluster, wait_for_checkpoint
+from bench.cluster import MeasuredCluster, supports_log_nodes, wait_for_checkpoint
 from bench.haproxy import format_configuration
 from bench.kernel_cache import evict_continually, evict_files
-from bench.machine import MeasurementError, Process, Server, find_program, print_progress, run_command
+from bench.machine import MeasurementError, Process, Server, print_progress, run_command
+from bench.programs import find_program
 from bench.settings import MIB, Metrics, Options, Settings
 from harness.cluster import Node, format_options
 from harness.cpus import format_cpus, use_cpus
@@ -66,6 +67,9 @@ class System(ABC):
     def pin_workers(self) -> None:  # noqa: B027
         """With --pinned, it is called each second, for servers that cannot pin their own threads."""
 
+    def prepare_stop(self) -> None:  # noqa: B027
+        """Called after a measurement that has not failed."""
+
     def get_follower_addresses(self) -> str:
         return ",".join(follower.address for follower in self.followers)
 
@@ -91,12 +95,14 @@ class System(ABC):
             marker.touch()
         with self._open_cluster():
             print_progress(f"{self.name}: starting")
+            self.cluster.round_trip_us = self.settings.round_trip_us
             self.start_servers()
             evict_files(self.files_directory, waits_for_writeback=True)
             if self.has_buffered_reads:
                 self._exit_stack.enter_context(evict_continually(self.files_directory))
             print_progress(f"{self.name}: measuring")
             yield
+            self.prepare_stop()
 
     def create_log_path(self, role: str) -> Path:
         return self.settings.output_directory / f"{self.name}-{next(self._log_numbers):03}-{role}.log"
@@ -127,14 +133,17 @@ class System(ABC):
 
 
 class Fstore(System):
-    """A page store, a primary, the followers and perhaps a proxy. The first follower gets the faults."""
+    """A page store, a primary, the followers, the log nodes and perhaps a proxy. The first follower gets the faults."""
 
     primary: Node
     followers: list[Node]
 
-    def __init__(self, name: str, settings: Settings, binary: Path) -> None:
+    def __init__(self, name: str, settings: Settings, binary: Path, log_node_count: int, latency_profile: str) -> None:
         super().__init__(name, settings)
         self.binary = binary
+        self.log_nodes: list[Node] = []
+        self._log_node_count = log_node_count if supports_log_nodes(binary) else 0
+        self._latency_profile = latency_profile
         self.store_url = format_store_url(settings.base_port)
         self._store_directory = settings.store_directory / f"{name}.store"
         self._metrics_ports: list[int] = []
@@ -144,7 +153,7 @@ class Fstore(System):
         for directory in (self._store_directory, self.get_cache_directory(0)):
             shutil.rmtree(directory, ignore_errors=True)
 
-    def _start_primary(self, latency_profile: str, cpus: Sequence[int]) -> None:
+    def _start_primary(self, latency_profile: str, store_cpus: Sequence[int], cpus: Sequence[int]) -> None:
         settings = self.settings
         if not settings.history:
             self.cluster.default_node_options |= {"retention": f"{SHORT_RETENTION_S}s", "snapshot-timeout": "5s"}
@@ -152,15 +161,16 @@ class Fstore(System):
         self.cluster.node_environment = {"FSTORE_CREATE_HISTORY": "" if settings.history else "0"}
         memory_mib = max(settings.memory_mib, MIN_PRIMARY_MEMORY_MIB)
         options: Options = {"threads": 2, "busy-poll": 0, "memory-cache": f"{memory_mib}MiB"}
-        with use_cpus(cpus):
+        with use_cpus(store_cpus):
             self.cluster.start_store(latency_profile, data_dir=self._store_directory)
-            self.cluster.binary = self.binary
+        self.cluster.binary = self.binary
+        with use_cpus(cpus):
             self.primary = self.cluster.spawn_node("primary", **options | dict(settings.primary_option))
         self.cluster.wait_for_info(self.primary, state="serving", role="primary")
 
     def load_data(self) -> None:
         cpus = self.settings.cpus.all_cpus
-        self._start_primary("none", cpus)
+        self._start_primary("none", cpus, cpus)
         self.run_loader({"store": self.store_url, "load-threads": min(len(cpus), 16)})
         if seconds := self.settings.aging_seconds:
             print_progress(f"{self.name}: writing for {seconds} s")
@@ -185,13 +195,17 @@ class Fstore(System):
         if self._metrics_ports:
             options["metrics-listen"] = format_address(self._metrics_ports[index])
         with use_cpus(cpus):
-            return self.cluster.spawn_node("follower", **options | dict(settings.follower_option))
+            use_proxies = index == 0 and getattr(settings, "has_link_proxies", False)
+            return self.cluster.spawn_node("follower", use_proxies, **options | dict(settings.follower_option))
 
     def start_servers(self) -> None:
         settings, indexes = self.settings, range(self.settings.followers)
         if settings.users or "tls" in self.path_parts:
             self.cluster.require_login(uses_tls="tls" in self.path_parts)
-        self._start_primary(settings.latency_profile, settings.cpus.others)
+        self._start_primary(self._latency_profile, settings.cpus.others, settings.cpus.primary)
+        self.log_nodes = [self.start_log_node() for _ in range(self._log_node_count)]
+        if self.log_nodes:
+            self.cluster.set_log_members(self.log_nodes)
         self._metrics_ports = [self.cluster.reserve_ports() for _ in indexes if "haproxy" in self.path_parts]
         self.followers = [self.spawn_follower(index, not settings.cached) for index in indexes]
         self.wait_until_filled()
@@ -201,6 +215,17 @@ class Fstore(System):
                 self.proxy = self.cluster.start_router(**options | dict(settings.router_option))
         elif "haproxy" in self.path_parts:
             self.proxy = self._start_haproxy()
+
+    def start_log_node(self) -> Node:
+        directory = self.directory / f"log-node-{next(self._log_numbers)}"
+        self.cluster.add_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
+        with use_cpus(self.settings.cpus.others):
+            return self.cluster.start_log_node(directory)
+
+    def prepare_stop(self) -> None:
+        """The disks of the log nodes do not outlast the servers."""
+        if self.log_nodes:
+            self.cluster.set_log_members([])
 
     def _start_haproxy(self) -> Server:
         path, cpus = self.cluster.directory / "haproxy.cfg", self.settings.cpus.proxy
@@ -234,7 +259,8 @@ class Fstore(System):
 
     def restart_node(self, node: Node) -> None:
         cpus = self.settings.cpus
-        with use_cpus(cpus.followers[self.followers.index(node)] if node in self.followers else cpus.others):
+        node_cpus = {self.primary: cpus.primary} | dict(zip(self.followers, cpus.followers, strict=True))
+        with use_cpus(node_cpus.get(node, cpus.others)):
             node.restart()
 
     def detach_disk_cache(self, index: int) -> None:
@@ -269,19 +295,31 @@ class NullServer(System):
             for _ in range(min(self.settings.data_mib, MAX_NULL_FILE_MIB) * MIB // len(chunk)):
                 file.write(chunk)
 
-    def _start_server(self, cpus: Sequence[int]) -> Server:
-        settings, port = self.settings, self.cluster.reserve_ports()
-        options: Options = {"listen": format_address(port), "threads": len(cpus)}
-        if settings.pinned:
-            options["reader-cpus"] = format_cpus(cpus)
-        if not settings.cached:
-            options |= {"file": self.files_directory / "blocks", "miss-percent": 50, "read-size": "4KiB"}
-        arguments = [settings.generator, "bench", "null-server", *format_options(options | dict(settings.null_option))]
+    def start_null_server(self, cpus: Sequence[int], options: Options) -> Server:
+        port = self.cluster.reserve_ports()
+        options = options | {"listen": format_address(port)} | dict(self.settings.null_option)
+        arguments = [self.settings.generator, "bench", "null-server", *format_options(options)]
         return Server(self.start_process("server", arguments, cpus), port).wait_for_listener()
 
     def start_servers(self) -> None:
-        self.followers = list(map(self._start_server, self.settings.cpus.followers))
+        settings, self.followers = self.settings, []
+        for cpus in settings.cpus.followers:
+            options: Options = {"threads": len(cpus), "reader-cpus": settings.pinned and format_cpus(cpus)}
+            if not settings.cached:
+                options |= {"file": self.files_directory / "blocks", "miss-percent": 50, "read-size": "4KiB"}
+            self.followers.append(self.start_null_server(cpus, options))
 
     def get_target_options(self) -> Options:
         """The fixed replies to scans have decimal keys."""
         return {"null-target": True, "followers": self.get_follower_addresses(), "key-format": "decimal"}
+
+
+class Roofline(NullServer):
+    """A null server as far away as a log node. A commit needs at least a round trip to it and one fdatasync."""
+
+    def load_data(self) -> None:
+        """It reads no file."""
+
+    def start_servers(self) -> None:
+        server = self.start_null_server(self.settings.cpus.others, {"threads": 1})
+        self.followers = [Server(server.process, self.cluster.start_delay_proxy(server.port))]

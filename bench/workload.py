@@ -17,6 +17,8 @@ from harness.cpus import format_cpus
 
 PROGRESS_LINE = re.compile(r" *(-?\d+) s +reads")
 POLL_INTERVAL_S = 0.01
+# In place of describe_checks(), for a measurement without the generator.
+NO_CHECKS: Metrics = {"passed": True, "report_path": "the logs", "checker_stalls": 0}
 
 
 def follow_log(process: Process) -> Iterator[str]:
@@ -97,6 +99,7 @@ def describe_requests(report: Metrics) -> Metrics:
         "prepare_mean_ms": divide(follower["adoption_prepare_us_total"] / 1000, follower["adoptions_total"]),
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(follower["reads_disk_total"], report["seconds"]),
+        "merge_backlog_bytes": primary.get("merge_backlog_bytes"),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
         "store_written_per_log_byte": divide(primary["store_bytes_written_total"], log_bytes),
         "store_read_per_log_byte": divide(follower["store_bytes_read_total"], log_bytes),

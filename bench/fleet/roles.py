@@ -1,16 +1,15 @@
 """The generators, and the tasks of each machine. Each task runs on its own thread."""
 
 import argparse
-import json
 import os
 import tempfile
-import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
+from bench.cluster import fetch_store_counters
 from bench.machine import MeasurementError, compute_busy_percent, print_progress, sample_cpus
 from bench.settings import Metrics, Options
 
@@ -31,12 +30,6 @@ from .servers import record_pack_bytes, run_node, run_store, wait_for_end
 
 CHECKED_READ_RATE = 200
 PROBE_RATE = 1000
-
-
-def fetch_store_counters(machine: Machine) -> Metrics:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{machine.store_address}/_stats", timeout=SAMPLE_TIMEOUT_S) as response:
-        return dict(json.load(response))
 
 
 def get_generator_options(machine: Machine) -> Options:
@@ -128,7 +121,7 @@ def list_tasks(machine: Machine) -> list[Callable[[], None]]:
     if machine.index == STORE_MACHINE:
         tasks.append(partial(record_pack_bytes, machine))
         if not machine.arguments.store:
-            fetch = partial(fetch_store_counters, machine)
+            fetch = partial(fetch_store_counters, machine.store_address, SAMPLE_TIMEOUT_S)
             tasks += [partial(run_store, machine), partial(machine.sample_each_second, "store", fetch)]
     elif machine.index == PRIMARY_MACHINE:
         add_node(PRIMARY)

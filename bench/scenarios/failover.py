@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from bench.machine import MeasurementError
 from bench.scenario import Phases, Scenario
-from bench.settings import Metrics, add_option
+from bench.settings import LOG_NODE_COUNT, Metrics, add_option
 from bench.systems import System, require_fstore
 from bench.workload import describe_checks, run_generator
 from harness.client import Client
@@ -111,6 +111,7 @@ FAILOVER = Scenario(
     {
         "paths": ["router"],
         "followers": 2,
+        "log_nodes": LOG_NODE_COUNT,
         "promotable_count": 2,
         "cached": True,
         "data_mib": 128,

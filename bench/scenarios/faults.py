@@ -3,8 +3,8 @@
 import os
 import subprocess
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from bench.machine import run_command
@@ -81,10 +81,10 @@ def slow_down_follower(fstore: Fstore, duration_s: float) -> None:
     set_node_cpus(fstore.followers[0], cpus)
 
 
-def throttle_follower(fstore: Fstore, duration_s: float) -> None:
-    """Pauses the follower for half of the time, as a CPU quota does."""
+def throttle_node(node: Node, duration_s: float) -> None:
+    """Pauses `node` for half of the time, as a CPU quota does."""
     for _ in range(round(duration_s / STALL_S / 2)):
-        pause_node(fstore.followers[0], STALL_S)
+        pause_node(node, STALL_S)
         time.sleep(STALL_S)
 
 
@@ -117,14 +117,55 @@ def pause_primary(fstore: Fstore, duration_s: float) -> None:
     restore_primary(fstore)
 
 
+def kill_log_node(fstore: Fstore, duration_s: float) -> None:
+    """The node stays down, so that its return is measured apart."""
+    fstore.log_nodes[0].kill()
+    time.sleep(duration_s)
+
+
+def restart_log_node(fstore: Fstore, duration_s: float) -> None:
+    fstore.restart_node(fstore.log_nodes[0])
+    time.sleep(duration_s)
+
+
+def replace_log_node(fstore: Fstore, duration_s: float) -> None:
+    fstore.log_nodes[0].kill()
+    fstore.log_nodes[0] = fstore.start_log_node()
+    fstore.cluster.set_log_members(fstore.log_nodes)
+    time.sleep(duration_s)
+
+
+@contextmanager
+def reject_store_requests(fstore: Fstore) -> Iterator[None]:
+    fstore.cluster.page_store.set_faults({"fault": "status_503"})
+    try:
+        yield
+    finally:
+        fstore.cluster.page_store.set_faults()
+
+
+def interrupt_store(fstore: Fstore, duration_s: float) -> None:
+    with reject_store_requests(fstore):
+        time.sleep(duration_s)
+
+
 FOLLOWER_FAULTS: dict[str, Fault] = {
     "none": lambda _, duration_s: time.sleep(duration_s),
     "paused": lambda fstore, duration_s: pause_node(fstore.followers[0], duration_s),
     "cut-off": cut_off_follower,
     "slow": slow_down_follower,
-    "throttled": throttle_follower,
+    "throttled": lambda fstore, duration_s: throttle_node(fstore.followers[0], duration_s),
     "killed": kill_follower,
     "rolling": restart_followers,
     "empty": empty_follower,
 }
 PRIMARY_FAULTS: dict[str, Fault] = {"primary-killed": kill_primary, "primary-paused": pause_primary}
+LOG_NODE_FAULTS: dict[str, Fault] = {
+    "log-node-paused": lambda fstore, duration_s: pause_node(fstore.log_nodes[0], duration_s),
+    "log-node-slow": lambda fstore, duration_s: throttle_node(fstore.log_nodes[0], duration_s),
+    "log-node-killed": kill_log_node,
+    "log-node-restarted": restart_log_node,
+    "log-node-replaced": replace_log_node,
+}
+ALL_FAULTS = FOLLOWER_FAULTS | PRIMARY_FAULTS | LOG_NODE_FAULTS
+ALL_FAULTS |= {"store-outage": interrupt_store, "recovery": FOLLOWER_FAULTS["none"]}

@@ -4,7 +4,7 @@ import argparse
 
 from bench.scenario import Phases, Scenario
 from bench.scenarios.shop import NO_WRITES
-from bench.settings import Options, add_option
+from bench.settings import LOG_NODE_COUNT, Options, add_option
 from bench.systems import System, require_fstore
 from bench.workload import describe_checks, measure_workload, run_generator
 
@@ -63,6 +63,7 @@ PEAK = Scenario(
         "paths": ["direct", "router", "tls"],
         "followers": 2,
         "users": True,
+        "log_nodes": LOG_NODE_COUNT,
         "warmup_seconds": 20,
         "bench_option": list(PEAK_WORKLOAD.items()),
         "primary_option": [("threads", 4)],
@@ -79,6 +80,7 @@ CONTENDED_ROW = Scenario(
         "memory_mib": 256,
         "cached": True,
         "warmup_seconds": 1,
+        "log_nodes": LOG_NODE_COUNT,
         "bench_option": list(NO_WRITES.items()),
     },
     lambda parser: add_option(parser, "--clients", 16, "each repeats its read and ROW.CAS without a pause"),

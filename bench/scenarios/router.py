@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from bench.machine import CpuSample, compute_steal_percent, get_boot_time_s, sample_cpus
 from bench.scenario import Phases, Scenario
-from bench.scenarios.faults import FOLLOWER_FAULTS, PRIMARY_FAULTS, enter_network_namespace
+from bench.scenarios.faults import ALL_FAULTS, FOLLOWER_FAULTS, PRIMARY_FAULTS, enter_network_namespace
 from bench.settings import P99_LIMIT_MS, Metrics, Options, Settings, add_option
 from bench.systems import Fstore, System, require_fstore
 from bench.workload import describe_checks, measure_workload, run_generator
@@ -47,6 +47,11 @@ def describe_points(report: Metrics, points: Sequence[Metrics]) -> Metrics:
     }
 
 
+def get_slowest_ms(requests: Metrics) -> float:
+    """Unlike in max_ms, a failed request counts with its real duration."""
+    return float(max(requests[field]["max_ms"] for field in ("time_to_answer", "time_to_failure")))
+
+
 def run_with_faults(
     fstore: Fstore, options: Options, names: Sequence[str], duration_s: float
 ) -> tuple[Metrics, dict[str, list[Metrics]]]:
@@ -57,7 +62,7 @@ def run_with_faults(
         intervals = {}
         for name in names:
             start_time_s = get_boot_time_s()
-            (FOLLOWER_FAULTS | PRIMARY_FAULTS)[name](fstore, duration_s)
+            ALL_FAULTS[name](fstore, duration_s)
             time.sleep(RECOVERY_S)
             intervals[name] = start_time_s, get_boot_time_s() - 1
         return intervals
@@ -74,8 +79,11 @@ def run_with_faults(
             final_seconds.append(second)
         return final_seconds == [second]  # A second signal would end the generator without its report.
 
-    report = run_generator(fstore, options | {"duration": "1d"}, is_finished)
+    seconds: list[Metrics] = []
+    report = run_generator(fstore, options | {"duration": "1d", "report-interval": 1}, is_finished, seconds.append)
+    writes_by_second = {second["second"]: second["writes"] for second in seconds}
     for point in report["series"]:
+        point["writes"] = writes_by_second.get(point["second"])
         if (first := samples.get(point["second"] - 1)) and (last := samples.get(point["second"])):
             point["steal_percent"] = compute_steal_percent(first, last, fstore.settings.cpus.all_cpus)
     return report, {name: select_seconds(report, *interval) for name, interval in injections[0].result().items()}
@@ -99,7 +107,7 @@ def measure_failover(system: System) -> Phases:
         report, points = run_with_faults(fstore, options, [name], fstore.settings.seconds)
         writes = report["writes"]
         metrics = {
-            "slowest_write_ms": max(writes[field]["max_ms"] for field in ("time_to_answer", "time_to_failure")),
+            "slowest_write_ms": get_slowest_ms(writes),
             "failed_writes": writes["failed"],
             "write_outcomes": writes["outcomes"],
         }

@@ -1,11 +1,10 @@
 """Checks that the resource use of a cluster levels off while its live data stays constant."""
 
-import json
 import statistics
 import time
-import urllib.request
 from collections import defaultdict
 
+from bench.cluster import fetch_store_counters
 from bench.machine import MeasurementError
 from bench.scenario import Phases, Scenario
 from bench.settings import MIB
@@ -13,19 +12,12 @@ from bench.systems import SHORT_RETENTION_S, Fstore, System, require_fstore
 from bench.workload import describe_checks, describe_requests, run_generator
 from harness.ports import format_address
 
-REQUEST_TIMEOUT_S = 60
 START_COUNT = 30
 MIN_START_INTERVAL_S = 2
 # A metric levels off if its median in the last third of the run exceeds that in the middle third by at most
 # MAX_GROWTH_RATIO, or by at most the absolute tolerance here, which is the noise of a small value.
 MAX_GROWTH_RATIO = 0.05
 TOLERANCES = {"rss_bytes": 16 * MIB, "descriptor_count": 16, "object_count": 16, "stored_bytes": 0, "start_s": 0.2}
-
-
-def fetch_store_counters(fstore: Fstore) -> dict[str, float]:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{format_address(fstore.cluster.store_port)}/_stats", timeout=REQUEST_TIMEOUT_S) as reply:
-        return dict(json.load(reply))
 
 
 def time_follower_start(fstore: Fstore) -> float:
@@ -62,7 +54,7 @@ def measure_soak(system: System) -> Phases:
         for name, process in processes.items():
             series[name, "rss_bytes"].append(process.get_resident_bytes())
             series[name, "descriptor_count"].append(process.get_descriptor_count())
-        counters = fetch_store_counters(fstore)
+        counters = fetch_store_counters(format_address(fstore.cluster.store_port))
         for metric in ("object_count", "stored_bytes"):
             series["store", metric].append(counters[metric])
         written_bytes.append(fstore.cluster.get_info(fstore.primary)["store_bytes_written_total"])

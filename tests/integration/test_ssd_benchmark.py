@@ -8,6 +8,7 @@ import pytest
 from harness.client import Client, encode_command
 from harness.ports import format_address, is_listening
 from harness.process import Process, run_program
+from harness.requirements import require_program
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 8192
@@ -26,7 +27,7 @@ def run_benchmark(cluster, pytestconfig, scenario, *options):
     result = run_program(
         *(pytestconfig.rootpath / "bench/run.py", scenario, "--generator", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
-        *("--base-port", cluster.reserve_ports(12), "--latency-profile", "none"),
+        *("--base-port", cluster.reserve_ports(16), "--latency-profile", "none"),
         *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 256),
         *("--rounds", 1, "--warmup-seconds", 1, "--seconds", 2),
         *("--bench-option", "read-rate=500", "write-rate=100", "sessions=4", "spin=0", "read-timeout=1m", *options),
@@ -95,12 +96,26 @@ def test_peak_scenario_reports_each_kind_of_request(cluster, pytestconfig, path)
         ("router-faults --followers 2 --systems fstore --paths router --faults empty", "worst_second_p99_ms"),
         ("router-failover --followers 1 --paths router", "slowest_write_ms"),
         ("router-overload --followers 1 --paths router", "capacity_per_s"),
+        ("commit write-connections=4 --systems fstore --round-trip-us 1000 --followers 1", "dollars_per_month"),
         ("soak", "storage_limit_percent"),
     ],
 )
 def test_scenario_reports_its_figure(cluster, pytestconfig, command, figure):
     runs = run_benchmark(cluster, pytestconfig, *command.split())
     assert min(run[figure] for run in runs.values()) > 0
+
+
+def test_delay_proxy_adds_its_round_trip_time(cluster, pytestconfig):
+    [run] = run_benchmark(cluster, pytestconfig, "commit", "--systems", "roofline", "--round-trip-us", 20_000).values()
+    assert run["round_trip_p50_ms"] >= 20
+
+
+def test_php_workers_check_their_answers(cluster, pytestconfig):
+    require_program("php")
+    options = ["--systems", "fstore", "--followers", 1, "--phases", "checkout", "invoice-cas"]
+    runs = run_benchmark(cluster, pytestconfig, "applications", *options)
+    assert runs["fstore", "checkout"]["failures"] is None
+    assert runs["fstore", "invoice-cas"]["commits_per_s"] > 0
 
 
 def test_benchmark_does_not_use_a_running_cluster(cluster, pytestconfig):

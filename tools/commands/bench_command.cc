@@ -13,6 +13,7 @@
 #include "runtime/base/address.h"
 #include "tools/commands/check_command.h"
 #include "tools/load_generator/benchmark.h"
+#include "tools/load_generator/delay_proxy.h"
 #include "tools/load_generator/null_server.h"
 
 namespace fstore {
@@ -20,8 +21,10 @@ namespace {
 
 constexpr uint32_t kMaxCount = 10'000'000;
 constexpr double kMaxRate = 1e8;
-const std::map<std::string, bench::Peer> kPeers = {
-    {"valkey", bench::Peer::kValkey}, {"kvrocks", bench::Peer::kKvrocks}, {"postgresql", bench::Peer::kPostgresql}};
+const std::map<std::string, bench::Peer> kPeers = {{"valkey", bench::Peer::kValkey},
+                                                   {"kvrocks", bench::Peer::kKvrocks},
+                                                   {"postgresql", bench::Peer::kPostgresql},
+                                                   {"etcd", bench::Peer::kEtcd}};
 
 // One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
 // some CPUs, half of them are left to the servers.
@@ -265,6 +268,29 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
   });
 }
 
+void add_delay_proxy_command(CLI::App& parent, int& exit_code) {
+  struct Arguments {
+    std::string address;
+    std::string target;
+    Duration delay = 500us;
+  };
+  CLI::App& command = *parent.add_subcommand("delay-proxy", "Forward connections with a delay, as a network does");
+  auto arguments = std::make_shared<Arguments>();
+  command.add_option("--listen", arguments->address, "HOST:PORT to listen on")->required();
+  command.add_option("--target", arguments->target, "HOST:PORT to forward to")->required();
+  add_duration_option(command, "--delay", arguments->delay, "Delay in each direction");
+  command.callback([arguments, &exit_code] {
+    const Status status = resolve_address(arguments->target).and_then([&](const SocketAddress& target) {
+      return listen_on_address(arguments->address).map([&](const FileDescriptor& listener) {
+        bench::run_delay_proxy(listener, target, arguments->delay, install_interrupt_handlers());
+      });
+    });
+    if (status) return;
+    spdlog::error("{}", status.error().message);
+    exit_code = EXIT_FAILURE;
+  });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, int& exit_code) {
@@ -284,6 +310,7 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   const auto client_options = std::make_shared<client::ClientOptions>();
   add_client_options(command, *client_options);
   add_null_server_command(command, exit_code);
+  add_delay_proxy_command(command, exit_code);
   command.callback([options, client_options, &command, &exit_code] {
     if (!command.get_subcommands().empty()) return;
     exit_code = run_bench_command(complete_options(command, *options), *client_options, command.count("--json") > 0);

@@ -5,10 +5,8 @@
 // ReadyForQuery, reduced to one value: the first error, else the first column of a row, else nil.
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
-#include <sys/socket.h>
 
 #include <boost/endian/conversion.hpp>
-#include <cerrno>
 
 #include "tools/history/commands.h"
 #include "tools/load_generator/protocol.h"
@@ -25,7 +23,6 @@ using namespace std::string_view_literals;
 constexpr int32_t kProtocolVersion = 3 << 16;
 constexpr int16_t kBinaryFormat = 1;
 constexpr size_t kHeaderSize = 5;  // The type, and a length that includes itself.
-constexpr size_t kMaxInputSize = 128 * kMiB;
 constexpr std::string_view kUndefinedTableCode = "42P01";
 // Every schema change makes each backend walk all of its prepared statements, so only the popular tables have one.
 // See journal/peers.md.
@@ -82,7 +79,7 @@ Result<size_t> parse_replies(std::string_view input, ReplyHandler handle_reply) 
   for (size_t offset = 0; input.size() - offset >= kHeaderSize;) {
     const char type = input[offset];
     const size_t length = boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(&input[offset + 1]));
-    if (length < sizeof(int32_t) + (type == 'D' ? kFirstColumnOffset : 0) || length > kMaxInputSize) {
+    if (length < sizeof(int32_t) + (type == 'D' ? kFirstColumnOffset : 0) || length > kMaxPeerReplySize) {
       return make_error(ErrorCode::kCorrupt, "a message of type {} has length {}", static_cast<int>(type), length);
     }
     if (input.size() - offset <= length) break;
@@ -127,16 +124,7 @@ class PostgresqlProtocol final : public Protocol {
   }
 
   Status receive_replies(client::Connection& connection, std::string& input, ReplyHandler handle_reply) const override {
-    static thread_local std::string buffer(64 * kKiB, '\0');
-    const ssize_t size = recv(connection.get_descriptor(), buffer.data(), buffer.size(), 0);
-    if (size < 0 && (errno == EAGAIN || errno == EINTR)) return {};
-    if (size <= 0) return make_error(ErrorCode::kUnavailable, "the connection to PostgreSQL ended");
-    input.append(buffer, 0, static_cast<size_t>(size));
-    const Result<size_t> parsed_size = parse_replies(input, handle_reply);
-    FSTORE_RETURN_IF_ERROR(parsed_size);
-    input.erase(0, *parsed_size);
-    if (input.size() > kMaxInputSize) return make_error(ErrorCode::kCorrupt, "a reply exceeds {} bytes", kMaxInputSize);
-    return {};
+    return receive_peer_replies(connection, input, parse_replies, handle_reply);
   }
 
   size_t append_write(std::string& output, std::span<history::Operation> operations,

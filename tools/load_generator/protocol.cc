@@ -1,5 +1,9 @@
 #include "tools/load_generator/protocol.h"
 
+#include <sys/socket.h>
+
+#include <cerrno>
+
 #include "tools/history/commands.h"
 #include "tools/load_generator/values.h"
 
@@ -42,7 +46,23 @@ class FstoreProtocol final : public Protocol {
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset) {
   if (options.peer == Peer::kValkey || options.peer == Peer::kKvrocks) return create_valkey_protocol(options, dataset);
   if (options.peer == Peer::kPostgresql) return create_postgresql_protocol(options, dataset);
+  if (options.peer == Peer::kEtcd) return create_etcd_protocol(dataset);
   return std::make_unique<FstoreProtocol>(options, dataset);
+}
+
+Status receive_peer_replies(client::Connection& connection, std::string& input, ReplyParser parse_replies,
+                            ReplyHandler handle_reply) {
+  static thread_local std::string buffer(64 * kKiB, '\0');
+  const ssize_t size = recv(connection.get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  if (size <= 0) return make_error(ErrorCode::kUnavailable, "the connection to the peer ended");
+  input.append(buffer, 0, static_cast<size_t>(size));
+  const Result<size_t> parsed_size = parse_replies(input, handle_reply);
+  FSTORE_RETURN_IF_ERROR(parsed_size);
+  input.erase(0, *parsed_size);
+  if (input.size() > kMaxPeerReplySize)
+    return make_error(ErrorCode::kCorrupt, "a reply exceeds {} bytes", kMaxPeerReplySize);
+  return {};
 }
 
 Outcome check_peer_answer(const Dataset& dataset, const history::Row& row, const client::ReplyValue& answer) {

@@ -15,6 +15,8 @@ namespace fstore::bench {
 
 enum class ChannelRole : uint8_t { kReader, kWriter };
 
+constexpr size_t kMaxPeerReplySize = 128 * kMiB;
+
 using ReplyHandler = absl::FunctionRef<void(client::Reply)>;
 using ValueSource = absl::FunctionRef<std::string_view(history::TableNumber)>;
 
@@ -51,6 +53,13 @@ class Protocol {
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset);
 std::unique_ptr<Protocol> create_valkey_protocol(const Options& options, const Dataset& dataset);
 std::unique_ptr<Protocol> create_postgresql_protocol(const Options& options, const Dataset& dataset);
+std::unique_ptr<Protocol> create_etcd_protocol(const Dataset& dataset);
+
+// Passes each complete reply in its input to the handler, and returns their total size.
+using ReplyParser = absl::FunctionRef<Result<size_t>(std::string_view, ReplyHandler)>;
+// Protocol::receive_replies() for a peer that does not use RESP.
+Status receive_peer_replies(client::Connection& connection, std::string& input, ReplyParser parse_replies,
+                            ReplyHandler handle_reply);
 
 // Returns kOk for a value with the checksum of `row`, or for nil if `row` may be absent; kMalformed for a wrong
 // answer; and kError for an error reply.
