@@ -51,3 +51,17 @@ A primary has no period, even an explicit one, since both roles share one config
 over, and `/readyz?role=primary` already fails, so the period would be added to the write outage. Reads that a balancer
 sends to the primary can therefore fail when it stops; `PROMOTE` on another node first makes it a follower, which drains.
 Stepping down without exiting would solve that, and was not built.
+
+## Second version
+
+The rule above let two kinds of node report `ready` and then refuse reads: a covered node with an empty memory, and every node of a cold fleet. A probe that
+succeeds in both cases tells a load balancer nothing, so both exceptions are gone. The choice that the panic threshold made for the operator is now a
+parameter, `min_warm_percent`.
+
+A router does not have to wait, so a node also reports the share of its load that it can take. It is the product of two estimates:
+
+- **Memory.** An empty memory took 2.3 device reads per read against 0.5 to 0.6, so the share starts at a quarter and follows the prewarming.
+- **Coverage.** The limit is latency, not the store's capacity: a node may send the store as many reads as a covered node does at full load. At a
+  coverage of 98.5% that is a tenth of the load, and at 85% a hundredth.
+
+A measured hit rate was rejected: a node without load has none, and the rate of a warm node depends on the workload.

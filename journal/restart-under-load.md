@@ -60,3 +60,17 @@ A small machine (142eb1a, four runs) still had a p99 of at least 1.7 s in the fi
 its busy time, and a null server with 1.55 device reads per read had a p99 of 6.2 ms at the same rate.
 
 No simulation seed loads a hot page, although its nodes have the file. Unit tests, a process test and the promise audit cover loading.
+
+## Loading the whole index
+
+The file held only the interior pages that reads had happened to fetch, so at a terabyte most of the index still came back one miss at a time, before and after
+a restart.
+
+| Option | Result |
+| --- | --- |
+| Store the interior pages of a table together in packs | Not built. It changes every writer of trees, and scattered merges would undo it. |
+| A second file with one compact index per table | Not built. It would need its own invalidation and erasure, which the pages in the file of hot pages have already. |
+| **Walk the index of the sampled tables in the background, and append it to the file of hot pages** | Kept. Each page is read at random once in a disk's life, and sequentially after each restart. |
+
+The walk takes the tables with the most reads per byte first, which is the best use of a bounded memory. It also ends the probation of restored pages, which a full
+cache would otherwise evict before their first hit. The prewarmer now waits for the file, since it was fetching the same pages one by one.

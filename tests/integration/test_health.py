@@ -78,6 +78,28 @@ def test_slow_reads_count_unless_they_asked_to_wait(cluster):
     wait_for_problem(cluster, follower, "reads_slow", "of the reads wait for the store")
 
 
+def test_flight_recorder_attributes_slow_seconds_to_the_store(cluster):
+    start_database(cluster, 4)
+    follower = start_follower(cluster, memory_cache="1MiB")
+    follower.wait_for_info(warm=1)
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": "packs/", "delay_ms": 15})
+    client = follower.connect()
+
+    def read_rows_and_find_record():
+        for row in range(ROW_COUNT):
+            client.send("ROW.GET", random.randrange(4), row)
+        for _ in range(ROW_COUNT):
+            client.receive()
+        info = follower.get_info()
+        return info if "cause=store" in info.get("slow_second0", "") else None
+
+    info = wait_until(read_rows_and_find_record, "a slow second is attributed to the store")
+    record = dict(field.split("=") for field in info["slow_second0"].split(","))
+    assert 0 < int(record["store_reads"]) and float(record["slow_percent"]) > 1
+    assert 1 <= info["slow_seconds_store_total"] <= info["slow_seconds_total"]
+    wait_until(lambda: 'event="slow_second"' in follower.read_log(), "the follower logs the second")
+
+
 @pytest.mark.sanitizer
 def test_database_that_outgrows_the_disks_is_reported_until_a_disk_is_added(cluster):
     start_database(cluster, 16)

@@ -152,10 +152,19 @@ def test_readiness_follows_the_coverage_and_is_kept_through_an_outage(cluster):
     first, first_endpoint = start_follower("first")
     wait_until(lambda: first.get_info()["fill_remaining_bytes"] > 0, "the fill has started")
     assert first_endpoint.send_request("/readyz") == (503, "prewarming")
-    assert {"warm": 0, "cache_coverage_percent": 0, "fill_percent": 0}.items() <= first.get_info().items()
+    assert first_endpoint.send_request("/readyz?min_warm_percent=1") == (503, "prewarming")
+    assert first_endpoint.send_request("/readyz?min_warm_percent=0") == (200, "ready")
+    assert {
+        "warm": 0,
+        "warm_percent": 0,
+        "cache_coverage_percent": 0,
+        "fill_percent": 0,
+    }.items() <= first.get_info().items()
     cluster.page_store.set_faults()
     first_endpoint.wait_for_response("/readyz?warm=1", 200, "ready")
-    first.wait_for_info(cache_coverage_percent=100, fill_percent=100, fill_remaining_ms=0, cache_members=1)
+    first.wait_for_info(
+        warm_percent=100, cache_coverage_percent=100, fill_percent=100, fill_remaining_ms=0, cache_members=1
+    )
 
     # Without a disk and without the store, this one depends on its peer alone.
     cluster.page_store.set_faults(stall)
@@ -268,7 +277,7 @@ def test_bad_requests_are_refused(cluster, tmp_path):
     assert endpoint.send_request("/healthz", "HEAD") == (200, "")
     assert endpoint.send_request("/healthz", "POST")[0] == 405
     assert endpoint.send_request("/")[0] == 404
-    for query in ["role=leader", "max_staleness_ms=1s", "max_staleness=1", "warm=yes"]:
+    for query in ["role=leader", "max_staleness_ms=1s", "max_staleness=1", "warm=yes", "min_warm_percent=101"]:
         assert endpoint.send_request(f"/readyz?{query}")[0] == 400
     assert TOKEN not in node.read_log() + str(node.get_info())
 

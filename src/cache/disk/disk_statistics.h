@@ -17,12 +17,18 @@ enum class DiskState : uint8_t {
 };
 
 struct DiskCacheStatistics {
+  // Replies are ordered, so a p99 of 5 ms allows about 0.15% of the lookups to go to the store.
+  static constexpr double kMinCoveredFraction = 0.9985;
+
   // The share of the live bytes that this node can read without the store.
   [[nodiscard]] uint64_t get_coverage_percent() const {
     return std::max(get_local_coverage_percent(), static_cast<uint64_t>(100 * reachable_fraction));
   }
-  // Replies are ordered, so a p99 of 5 ms allows about 0.15% of the lookups to go to the store.
-  [[nodiscard]] bool is_covered() const { return reachable_fraction >= 0.9985; }
+  [[nodiscard]] bool is_covered() const { return reachable_fraction >= kMinCoveredFraction; }
+  // The share of a full load that sends the store no more reads than a covered node does.
+  [[nodiscard]] double get_covered_load_share() const {
+    return is_covered() ? 1 : (1 - kMinCoveredFraction) / (1 - reachable_fraction);
+  }
   // The share of this disk's own packs that it has, from 0 to 1.
   [[nodiscard]] double get_filled_fraction() const {
     if (capacity_bytes == 0) return 0;
@@ -65,7 +71,6 @@ struct DiskCacheStatistics {
   uint64_t requested_copy_count = 0;    // Of the zone, or 0 for as many as fit. The placement has the effective one.
   uint64_t unreachable_peer_count = 0;  // Members that are connected to the primary, and do not answer this node.
   bool is_address_unreachable = false;  // This node reaches peers, and none of them reaches it.
-  bool is_fleet_cold = false;           // See MemberList.
 };
 
 }  // namespace fstore

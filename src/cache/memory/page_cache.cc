@@ -131,6 +131,13 @@ void PageCache::restore_page(PagePointer page) {
   table_.store_entry(*page.detach());
 }
 
+PagePointer PageCache::protect_page(const PageKey& key) {
+  const MutexLock lock(mutex_);
+  CachedPage* page = table_.find_entry(key);
+  if (page != nullptr && !EvictionPolicy::is_protected(*page)) policy_.replace_entry(*page, *page);
+  return page;
+}
+
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
   if (admission == Admission::kNone) return true;
   // Several readers may have offered the same page, and preparing it costs far more than a lookup.

@@ -83,6 +83,8 @@ class PageCache {
   void insert_page(const PagePointer& page, Admission admission);
   // Inserts a page of an earlier process as it is, possibly encoded. It may be obsolete, so it stays only if it is hit.
   void restore_page(PagePointer page);
+  // Ends the page's probation. Returns its entry, which may be encoded, or null if it is not cached.
+  PagePointer protect_page(const PageKey& key);
   // Makes a page that the newest checkpoint no longer references the first to be evicted.
   void mark_obsolete(const PageKey& key);
   // An adoption calls these three in order, update_row() for each row that its checkpoints write, oldest version

@@ -134,17 +134,11 @@ bool MemberRegistry::is_connected(MemberId id) const {
 
 MemberList MemberRegistry::make_list(const std::string& zone) const {
   MemberList list{.version = version_, .requested_copy_count = get_requested_copy_count(zone)};
-  size_t connected_count = 0;
-  size_t cold_count = 0;
   for (const auto& [id, entry] : entries_) {
     const Member& member = entry.member;
     if (member.zone == zone) list.members.push_back(member);
-    connected_count += member.is_connected ? 1 : 0;
-    cold_count += member.is_connected && member.is_filling && !member.is_filled ? 1 : 0;
   }
   for (Member& member : list.members) member.owns_all_packs = member.owns_all_packs && list.requested_copy_count == 0;
-  // A single member says nothing about the nodes without a disk, which may be warm.
-  list.is_fleet_cold = cold_count >= 2 && 2 * cold_count > connected_count;
   if (!list.members.empty()) list.copy_count = copy_counts_.at(zone);
   return list;
 }

@@ -86,7 +86,6 @@ void Membership::attach_coordinator(MessageSender send_message) {
 
 void Membership::detach_coordinator() {
   send_message_ = nullptr;
-  is_fleet_cold_ = false;
   is_listed_ = false;
   conflict_time_ = kNoDeadline;
 }
@@ -104,7 +103,6 @@ void Membership::observe_connection_failure() {
 
 void Membership::handle_message(const MemberList& list) {
   list_version_ = list.version;
-  is_fleet_cold_ = list.is_fleet_cold;
   requested_copy_count_ = std::max<uint64_t>(list.requested_copy_count, options_.copy_count);
   const TimePoint now = get_current_time();
   const std::shared_ptr<const Placement> previous = placement_.get_placement();

@@ -29,7 +29,6 @@ class Membership final : public CoordinatorClient {
   // The placement's signal is notified when it changes.
   [[nodiscard]] bool is_placed() const { return is_placed_; }
   // Thread-safe. See MemberList.
-  [[nodiscard]] bool is_fleet_cold() const { return is_fleet_cold_; }
   [[nodiscard]] uint64_t get_requested_copy_count() const { return requested_copy_count_; }
   // Thread-safe. 0 until the disk is open.
   [[nodiscard]] MemberId get_member_id() const { return member_id_; }
@@ -74,7 +73,6 @@ class Membership final : public CoordinatorClient {
   TimePoint conflict_time_ = kNoDeadline;  // Since when another node has had member_id_.
   std::atomic<uint64_t> requested_copy_count_ = options_.copy_count;
   std::atomic<bool> is_placed_ = false;
-  std::atomic<bool> is_fleet_cold_ = false;
   std::map<PackId, PendingRequest> requests_;
   Signal attached_;
 };

@@ -83,7 +83,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
       hot_page_saver_(environment.hot_page_disk == nullptr
                           ? nullptr
-                          : std::make_unique<HotPageSaver>(engine_, cache_, *environment.hot_page_disk,
+                          : std::make_unique<HotPageSaver>(engine_, fetcher_, *environment.hot_page_disk,
                                                            environment.hot_pages, environment.fetch)),
       cache_eraser_(disk_cache_, make_disk_options(options_).fill.release_delay, hot_set_saver_, hot_page_saver_.get(),
                     environment.unused_hot_page_status,
@@ -119,7 +119,7 @@ void Node::start() {
   environment_.warm.post([this] {
     // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
     warm_tasks_.spawn(reclaim_memory());
-    warm_tasks_.spawn(prewarmer_.run());
+    warm_tasks_.spawn(prewarmer_.run(hot_page_saver_.get()));
     warm_tasks_.spawn(hot_set_saver_.run());
     if (hot_page_saver_) warm_tasks_.spawn(hot_page_saver_->run());
     warm_tasks_.spawn(delete_abandoned_hot_sets(environment_.store, roles_.is_primary()));
@@ -162,6 +162,7 @@ NodeStatus Node::get_status() const {
   status.log = roles_.get_log_status();
   status.log_queue = roles_.get_log_statistics();
   status.is_loading_hot_pages = hot_page_saver_ && hot_page_saver_->is_loading(environment_.control.get_time());
+  status.prewarm_progress = prewarmer_.get_progress();
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,9 +26,15 @@ namespace fstore {
 inline constexpr Term kAnyTerm = 0;
 
 struct NodeStatus {
-  // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
+  // True if the node can serve its full load, or can gain nothing by waiting.
   [[nodiscard]] bool is_usable() const {
-    return ((is_warm || disk.is_covered()) && !is_loading_hot_pages) || disk.is_fleet_cold;
+    return (is_warm || (disk.is_covered() && prewarm_progress >= 1)) && !is_loading_hot_pages;
+  }
+  // The share of its full load that a node can serve before it is usable. See journal/readiness.md.
+  [[nodiscard]] double get_load_share() const {
+    // An empty memory takes about four times the device reads of a full one.
+    constexpr double kEmptyMemoryShare = 0.25;
+    return std::lerp(kEmptyMemoryShare, 1.0, prewarm_progress) * (is_warm ? 1 : disk.get_covered_load_share());
   }
   // For the reply LOADING.
   [[nodiscard]] const char* get_loading_reason() const {
@@ -36,6 +43,7 @@ struct NodeStatus {
 
   bool is_primary = false;
   bool is_warm = false;
+  double prewarm_progress = 0;  // Of the memory. It reaches 1 only at the end.
   Term term = 0;
   std::string primary_address;   // Empty unless the node at that address is known to be this database's.
   std::string last_store_error;  // Empty while the node reaches the store.

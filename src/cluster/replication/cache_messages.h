@@ -36,14 +36,12 @@ struct MemberList {
   uint64_t version = 0;
   std::vector<Member> members;
   uint64_t copy_count = 0;
-  // In all zones together, at least two members and most of the connected ones are filling and not filled yet.
-  bool is_fleet_cold = false;
   uint64_t requested_copy_count = 0;  // `copy_count` is lower if the disks are too small or too few.
 
   static void visit_fields(auto& self, auto& archive) {
-    bool records_disk_ids = true;  // Version 0.4.0 reads it.
-    archive(self.version, self.members, self.copy_count, self.is_fleet_cold, self.requested_copy_count,
-            records_disk_ids);
+    bool is_fleet_cold = false;  // Version 0.4.0 reads these two.
+    bool records_disk_ids = true;
+    archive(self.version, self.members, self.copy_count, is_fleet_cold, self.requested_copy_count, records_disk_ids);
   }
 };
 

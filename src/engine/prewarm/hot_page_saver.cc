@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/memory/compact_index.h"
-#include "cache/memory/page_encoding.h"
 #include "storage/format/lease.h"
 
 namespace fstore {
@@ -18,6 +17,9 @@ constexpr Duration kIdleInterval = 1s;
 // Most pages that a checkpoint writes are replaced within seconds. One that has lasted for a whole period is likely to
 // last until the next start.
 constexpr Duration kStabilityPeriod = 8s;
+// At most 8,000 a second, so the index of a terabyte takes two minutes.
+constexpr size_t kIndexFetchesPerStep = 32;
+constexpr Duration kIndexPassPause = 10s;
 
 }  // namespace
 
@@ -34,9 +36,11 @@ Task<> HotPageSaver::run() {
     is_open = status.has_value();
     if (is_open) co_await file_.recreate_deleted_file();
     if (is_open && !erasures.empty()) {
+      index_loader_.start_pass({});  // It has references to older pages.
       status = co_await file_.erase_pages();
     } else if (is_open && has_work) {
       status = co_await save_next_keys();
+      if (status) status = co_await save_next_index_pages();
     }
     for (Promise<Status>& erasure : erasures) erasure.set_value(status);
     if (!status && !std::exchange(has_failed, true)) {
@@ -58,21 +62,32 @@ Task<Status> HotPageSaver::save_next_keys() {
                                    sample_count - std::min<uint64_t>(sample_count, sampler.get_slot_count()));
   slot_index_ = (slot_index_ + kSlotsPerStep) % sampler.get_slot_count();
   std::vector<PagePointer> pages;
-  for (const auto snapshot = engine_.get_snapshot();
-       const SampledKey& sample : sampler.copy_keys(slot_index_, kSlotsPerStep)) {
+  const std::vector<SampledKey> samples = sampler.copy_keys(slot_index_, kSlotsPerStep);
+  IndexLoader::add_read_counts(samples, read_counts_);
+  for (const auto snapshot = engine_.get_snapshot(); const SampledKey& sample : samples) {
     const TableHandle* handle = snapshot->handles.find(sample.table);
     if (handle == nullptr) continue;
     const HashedKey key(sample.key);
     if (!handle->descriptor.base.is_empty()) collect_path(handle->descriptor.base, key, pages);
     for (const Tree& run : handle->descriptor.runs) collect_path(run, key, pages);
   }
-  // A large table has more interior pages than the samples reach, and each saves a read a round trip.
-  const auto parent =
-      std::ranges::find_if(pages, [](const PagePointer& page) { return page->get_view().get_level() == 2; });
-  if (parent != pages.end() && !file_.is_full()) collect_children(*parent, pages);
   for (PagePointer& page : pages) {
     if (!file_.contains_page(page->get_key())) FSTORE_CO_RETURN_IF_ERROR(co_await file_.append_page(std::move(page)));
   }
+  co_return Status();
+}
+
+Task<Status> HotPageSaver::save_next_index_pages() {
+  if (index_loader_.is_finished()) {
+    if (get_current_time() < next_index_pass_time_) co_return Status();
+    index_loader_.start_pass(std::exchange(read_counts_, {}));
+  }
+  for (IndexLoader::Page& page : co_await index_loader_.load_next_pages(kIndexFetchesPerStep)) {
+    if (index_loader_.get_visited_bytes() > max_index_bytes_) break;
+    if (!is_stable(page.pack) || file_.contains_page(page.entry->get_key())) continue;
+    FSTORE_CO_RETURN_IF_ERROR(co_await file_.append_page(std::move(page.entry)));
+  }
+  next_index_pass_time_ = get_current_time() + kIndexPassPause;
   co_return Status();
 }
 
@@ -85,16 +100,6 @@ void HotPageSaver::collect_path(const Tree& tree, const HashedKey& key, std::vec
     if (view.is_leaf() || !view.may_contain(key)) return;
     reference = page->is_encoded() ? search_compact_index(page->get_bytes(), key.bytes).child
                                    : view.get_child(view.find_child_index(key.bytes));
-  }
-}
-
-void HotPageSaver::collect_children(PagePointer parent, std::vector<PagePointer>& pages) {
-  const PagePointer plain_parent = make_plain_page(std::move(parent), CachedPage::Lifetime::kTransient);
-  const CountedReadSection section(cache_.get_reclaimer());
-  for (size_t index = 0; index < plain_parent->get_view().get_entry_count(); ++index) {
-    const PageReference child = plain_parent->get_view().get_child(index);
-    if (!is_stable(child.pack) || file_.contains_page(child.key)) continue;
-    if (CachedPage* page = cache_.find_entry(child.key)) pages.emplace_back(page);
   }
 }
 

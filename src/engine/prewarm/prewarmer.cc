@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "runtime/base/backoff.h"
 
@@ -44,6 +45,10 @@ constexpr int kMaxFailedPassCount = 4;
 constexpr Duration kMaxRetryDelay = 4s;
 // The first node of a fleet that starts together has no peers for about this long.
 constexpr Duration kPeerArrivalTime = 2s;
+constexpr size_t kIndexFetchCount = 64;
+// In a large database, the sampled keys and the index each save about half of the device reads.
+constexpr double kSampledKeysProgress = 0.5;
+constexpr double kMaxUnfinishedProgress = 0.99;
 constexpr size_t kPagesPerYield = 1024;
 constexpr size_t kTablesPerYield = 1024;
 
@@ -92,7 +97,7 @@ uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_stat
 
 size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() / 16 * 15; }
 
-Task<> Prewarmer::run() {
+Task<> Prewarmer::run(const HotPageSaver* hot_pages) {
   // Catching up with the log comes first.
   while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
   while (true) {
@@ -100,9 +105,9 @@ Task<> Prewarmer::run() {
     const TimePoint start_time = get_current_time();
     TaskGroup limiter;
     limiter.spawn(limit_read_requests());
-    is_memory_filled_ = false;
-    co_await fill_memory_cache();
-    is_memory_filled_ = true;
+    progress_ = 0;
+    co_await fill_memory_cache(hot_pages);
+    progress_ = 1;
     limiter.cancel_all();
     fetcher_.limit_read_requests(SIZE_MAX);
     while (get_restart_count() == restart_count && awaits_disks()) co_await sleep_for(kDiskPollInterval);
@@ -126,7 +131,7 @@ bool Prewarmer::awaits_disks() const {
   return (disk_ != nullptr && !disk_->is_filled()) || (tiers_.is_filling() && !tiers_.is_covered());
 }
 
-Task<> Prewarmer::fill_memory_cache() {
+Task<> Prewarmer::fill_memory_cache(const HotPageSaver* hot_pages) {
   uint64_t database_bytes = 0;
   co_await visit_trees(engine_, [&](const Tree& tree, bool /*is_run*/) { database_bytes += tree.byte_count; });
   cache_.set_database_bytes(database_bytes);
@@ -136,8 +141,11 @@ Task<> Prewarmer::fill_memory_cache() {
   if (database_bytes > budget_bytes) hot_set = co_await read_hot_set(store_, hot_set_key_);
 
   while (!tiers_.is_placed()) co_await sleep_for(kStartPollInterval);
+  // The file delivers most of the same pages, with far fewer reads.
+  while (hot_pages != nullptr && hot_pages->is_loading(get_current_time())) co_await sleep_for(kStartPollInterval);
   // Any page of such a database is likely to be read, and the disk gets it about as soon as the memory would.
   const bool is_small = database_bytes / 2 <= budget_bytes;
+  expected_bytes_ = is_small ? std::min(database_bytes, budget_bytes) : 0;
   fill_priority_end_time_ = is_small ? kNoDeadline : get_current_time() + kPeerArrivalTime;
   Backoff backoff(kMaxRetryDelay / 8, kMaxRetryDelay);
   // A cache that is full after one pass has no room for another.
@@ -163,6 +171,17 @@ Task<> Prewarmer::fill_memory_cache() {
                            pass.fetched_bytes > cache_.get_used_bytes() / kOutageDivisor;
     if (pass_index + 1 >= kMaxFailedPassCount && !is_outage) break;
     if (has_failed_request_) co_await backoff.sleep();
+  }
+  if (!is_small) co_await load_index(hot_set);
+}
+
+Task<> Prewarmer::load_index(const HotSet& hot_set) {
+  IndexLoader::ReadCounts counts;
+  IndexLoader::add_read_counts(hot_set.keys, counts);
+  IndexLoader loader(engine_, fetcher_);
+  for (loader.start_pass(counts); !loader.is_finished(); co_await yield_to_executor()) {
+    progress_ = std::lerp(kSampledKeysProgress, kMaxUnfinishedProgress, loader.get_progress());
+    co_await loader.load_next_pages(kIndexFetchCount);
   }
 }
 
@@ -289,6 +308,9 @@ Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGr
   }
   if (now - start_time > 2 * kTargetRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
   in_flight_bytes_ -= byte_count;
+  if (expected_bytes_ == 0) co_return;
+  progress_ = std::min(static_cast<double>(cache_.get_used_bytes()) / static_cast<double>(expected_bytes_),
+                       kMaxUnfinishedProgress);
 }
 
 }  // namespace fstore

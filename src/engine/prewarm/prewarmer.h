@@ -6,27 +6,29 @@
 #include "cache/disk/cache_tiers.h"
 #include "cache/fetch/page_fetcher.h"
 #include "engine/core/engine.h"
+#include "engine/prewarm/hot_page_saver.h"
 #include "engine/prewarm/hot_set.h"
 #include "storage/object_store/concurrency_limit.h"
 
 namespace fstore {
 
 // Fills the memory cache after the node has loaded a checkpoint: with everything that fits if the database is small,
-// and otherwise with the search paths of the saved hot set, which takes the same work at any size. Failures only leave
-// pages cold.
+// and otherwise with the search paths of the saved hot set, and then the interior pages of its tables. Failures only
+// leave pages cold.
 //
 // It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
 class Prewarmer {
  public:
   Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers, std::string hot_set_key);
 
-  // Prewarms after each restart from a checkpoint, including the first.
-  Task<> run();
+  // Prewarms after each restart from a checkpoint, including the first. `hot_pages` may be null.
+  Task<> run(const HotPageSaver* hot_pages);
   // Thread-safe. True once the latest prewarming has finished, the node's disk is filled, and its peers either cover
   // the rest or have stopped filling.
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
-  // Called on its executor. True once the latest prewarming has filled the memory, however long that took.
-  [[nodiscard]] bool is_memory_filled() const { return is_memory_filled_; }
+  // Thread-safe. From 0 to 1, which means that the latest prewarming has filled the memory, however long that took.
+  [[nodiscard]] double get_progress() const { return progress_; }
+  [[nodiscard]] bool is_memory_filled() const { return progress_ >= 1; }
   [[nodiscard]] const std::string& get_hot_set_key() const { return hot_set_key_; }
 
  private:
@@ -53,7 +55,8 @@ class Prewarmer {
   [[nodiscard]] size_t get_budget_bytes() const;
   Task<> limit_read_requests();
   [[nodiscard]] bool awaits_disks() const;
-  Task<> fill_memory_cache();
+  Task<> fill_memory_cache(const HotPageSaver* hot_pages);
+  Task<> load_index(const HotSet& hot_set);
   Task<> warm_sampled_keys(const HotSet& hot_set, Pass& pass);
   Task<std::vector<Target>> list_all_trees();
   Task<> warm_subtrees(std::vector<Target> targets, Extent extent, Pass& pass);
@@ -68,7 +71,8 @@ class Prewarmer {
   const CacheTiers& tiers_;
   const std::string hot_set_key_;
   const DiskCache* disk_ = tiers_.get_disk();
-  bool is_memory_filled_ = false;
+  std::atomic<double> progress_ = 0;
+  size_t expected_bytes_ = 0;                        // Those that a small database takes in memory; 0 for a large one.
   TimePoint fill_priority_end_time_ = kDistantPast;  // Until then, even a node without peers waits for its disk.
   std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
   ConcurrencyLimit concurrency_;

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <numeric>
-
 #include "runtime/metrics/rounded_text.h"
 #include "server/auth/node_security.h"
 
@@ -12,7 +10,6 @@ namespace {
 
 constexpr Duration kMaxHealthyStaleness = 2s;
 constexpr uint64_t kMaxHealthyAdoptionBacklog = 10;
-constexpr Duration kMaxReadP99 = 5ms;
 // Fewer slow reads are no evidence, however few reads there are.
 constexpr uint64_t kMinSlowReadCount = 20;
 constexpr uint64_t kSaturatedCpuPercent = 80;
@@ -27,11 +24,6 @@ bool exceeds_limit(const HealthInput& input, T value, std::type_identity_t<T> li
 }
 
 std::string describe_bytes(uint64_t byte_count) { return format_bytes(static_cast<double>(byte_count)); }
-
-uint64_t count_slow_events(const HistogramCounts& counts) {
-  const auto buckets = std::span(counts.bucket_counts).subspan(find_bucket_index(kMaxReadP99) + 1);
-  return std::accumulate(buckets.begin(), buckets.end(), uint64_t{0});
-}
 
 std::string describe_p99(const HistogramCounts& counts) {
   const Duration bound = std::min(counts.get_percentile_bound(99).value_or(0s), kBucketBounds.back());
@@ -157,7 +149,7 @@ Diagnosis check_read_latency(const HealthInput& input) {
   return {true,
           fmt::format("{:.1f}% of the reads take over {} ms, with {}: {}",
                       100 * static_cast<double>(slow_count) / static_cast<double>(reads.get_count()),
-                      to_milliseconds(kMaxReadP99), describe_p99(reads), list_bottlenecks(input)),
+                      to_milliseconds(kSlowReadDuration), describe_p99(reads), list_bottlenecks(input)),
           {{"read_count", reads.get_count()}, {"slow_read_count", slow_count}}};
 }
 

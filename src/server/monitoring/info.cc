@@ -28,12 +28,6 @@ HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCount
   return sum;
 }
 
-Duration read_cpu_clock(clockid_t clock) {
-  timespec time{};
-  if (clock_gettime(clock, &time) != 0) return 0s;
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 InfoSection describe_server(const NodeCondition& condition, const InfoState& state) {
   const NodeStatus& status = condition.status;
   SectionBuilder section("Server");
@@ -46,6 +40,8 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_metric(
       {"serving", "0 while the node is recovering, and with --cache-only.", condition.is_serving ? 1.0 : 0.0});
   section.add_number("warm", status.is_warm ? 1 : 0, "1 once the node's caches have all that they can get.");
+  section.add_number("warm_percent", condition.get_warm_percent(),
+                     "The share of its full load that the node can serve; 100 once it has been ready.");
   section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while /readyz succeeds.");
   section.add_number("draining", condition.is_draining ? 1 : 0, "1 after SIGTERM.");
   section.add_number("cache_only", status.is_cache_only ? 1 : 0, "1 if the node only holds packs for its peers.");
@@ -78,6 +74,25 @@ InfoSection describe_health(const InfoState& state) {
                         "1 while the named health check fails. INFO and the log have the cause.",
                         problem != state.problems.end() ? 1.0 : 0.0,
                         {{"name", std::string(check.name)}}});
+  }
+  return section.take_section();
+}
+
+InfoSection describe_slow_seconds(const FlightRecorder& recorder) {
+  SectionBuilder section("SlowSeconds");
+  uint64_t total_count = 0;
+  for (size_t index = 0; const std::string_view cause : kSlowCauseNames) {
+    const uint64_t count = recorder.get_count(index++);
+    section.add_text(fmt::format("slow_seconds_{}_total", cause), count);
+    section.add_metric({"slow_seconds_total",
+                        "Seconds in which the read p99 was above 5 ms, by cause.",
+                        static_cast<double>(count),
+                        {{"cause", std::string(cause)}}});
+    total_count += count;
+  }
+  section.add_text("slow_seconds_total", total_count);
+  for (size_t index = 0; const SlowSecond& second : recorder.get_records()) {
+    section.add_text(fmt::format("slow_second{}", index++), second.format_fields());
   }
   return section.take_section();
 }
@@ -417,6 +432,12 @@ Duration get_staleness(const Snapshot& snapshot, TimePoint now) {
 
 }  // namespace
 
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return 0s;
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
   const size_t table_count = snapshot.names.get_table_count();
   SectionBuilder section(kSnapshotSectionName);
@@ -465,6 +486,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_clients(context),
       describe_security(context),
       describe_latency(context),
+      describe_slow_seconds(context.info.flight_recorder),
       describe_queues(context, condition.status),
       describe_tenants(context.info),
       describe_store(condition.status, engine),

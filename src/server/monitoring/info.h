@@ -46,6 +46,10 @@ struct NodeCondition {
   Duration staleness{};
 
   [[nodiscard]] bool is_ready() const { return is_serving && has_been_usable && !is_draining; }
+  [[nodiscard]] uint64_t get_warm_percent() const {
+    if (!is_serving) return 0;
+    return has_been_usable ? 100 : std::min<uint64_t>(99, static_cast<uint64_t>(100 * status.get_load_share()));
+  }
   // The checkpoints that are published but not adopted.
   [[nodiscard]] uint64_t get_adoption_backlog() const {
     return is_serving ? status.newest_checkpoint_id - std::min(status.newest_checkpoint_id, checkpoint.id) : 0;
@@ -56,6 +60,9 @@ struct NodeCondition {
 inline constexpr std::string_view kSnapshotSectionName = "Snapshot";
 // Takes no lock.
 InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now);
+
+// 0 if the thread has ended.
+Duration read_cpu_clock(clockid_t clock);
 
 // Both are called on `context.info.executor`, never on a reader thread: they take locks of background threads.
 NodeCondition get_node_condition(ServerState& context);

@@ -7,6 +7,7 @@
 
 #include "admission/tenant_usage.h"
 #include "runtime/base/reclaimer.h"
+#include "server/monitoring/flight_recorder.h"
 #include "storage/format/stored_format.h"
 #include "storage/metadata/store_challenge.h"
 
@@ -48,6 +49,7 @@ struct InfoState {
   std::map<std::string_view, std::string> problems;  // The messages of the failing health checks, by name.
   std::map<std::string, Follower> followers;         // By advertised address. Only the primary has any.
   UsageHistory tenants;
+  FlightRecorder flight_recorder;
   std::vector<ReaderThread> reader_threads;
   Duration reader_poll_time{};
   Duration reader_work_time{};  // The highest value reported.

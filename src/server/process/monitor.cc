@@ -13,10 +13,11 @@ constexpr Duration kRejectionTimeout = 10s;
 
 }  // namespace
 
-Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
-                 MetricsListener listener)
+Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const BackgroundLoops& background_loops,
+                 const NodeOptions& node_options, MetricsListener listener)
     : context_(context),
       events_(context.info, node_options.primary.checkpoint.interval),
+      flight_sampler_(context.info.flight_recorder, reader_loops, background_loops),
       server_(std::move(listener), loop_, *this) {
   context.info.executor = &loop_;
   context.info.advertised_address = node_options.advertise_address;
@@ -53,6 +54,7 @@ Task<> Monitor::sample_node() {
     co_await subscribers->wait_until_ready(loop_.get_time() + kSampleInterval);
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
+    flight_sampler_.observe_condition(condition);
     context_.primary_watch.observe_status(condition.status);
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
@@ -82,6 +84,7 @@ HttpResponse Monitor::answer_health() {
 HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   std::optional<bool> expects_primary;
   std::optional<uint64_t> max_staleness_ms;
+  uint64_t min_warm_percent = 100;
   bool expects_warm = false;
   int drain_status = 503;
   for (const auto& [name, value] : query) {
@@ -89,13 +92,16 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
       expects_primary = value == "primary";
     } else if (name == "max_staleness_ms" && parse_decimal(value)) {
       max_staleness_ms = parse_decimal(value);
+    } else if (name == "min_warm_percent" && parse_decimal(value).value_or(UINT64_MAX) <= 100) {
+      min_warm_percent = parse_decimal(value).value_or(0);
     } else if (name == "warm" && value == "1") {
       expects_warm = true;
     } else if (name == "drain_status" && value == "404") {
       drain_status = 404;
     } else {
-      return make_text_response(
-          400, "the parameters are role=primary|follower, warm=1, drain_status=404 and max_staleness_ms=INTEGER");
+      return make_text_response(400,
+                                "the parameters are role=primary|follower, warm=1, min_warm_percent=0..100, "
+                                "drain_status=404 and max_staleness_ms=INTEGER");
     }
   }
   const NodeCondition condition = get_node_condition(context_);
@@ -113,7 +119,8 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
     return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.
-  if (expects_warm ? !condition.status.is_warm : !condition.is_ready() && !expects_primary.value_or(false)) {
+  if (expects_warm ? !condition.status.is_warm
+                   : condition.get_warm_percent() < min_warm_percent && !expects_primary.value_or(false)) {
     return make_text_response(503, "prewarming");
   }
   if (max_staleness_ms && std::cmp_greater(to_milliseconds(condition.staleness), *max_staleness_ms)) {

@@ -4,16 +4,17 @@
 
 #include "cluster/node/node.h"
 #include "server/process/event_reporter.h"
+#include "server/process/flight_sampler.h"
 #include "server/process/monitoring_server.h"
 
 namespace fstore {
 
-// The thread that answers INFO, samples the node for the EventReporter, and backs /metrics, /healthz and /readyz.
-// It is constructed before the node's loops run, and destroyed after they have stopped.
+// The thread that answers INFO, samples the node for the EventReporter and the FlightRecorder, and backs /metrics,
+// /healthz and /readyz. It is constructed before the node's loops run, and destroyed after they have stopped.
 class Monitor final : private MonitoringServer::Endpoints {
  public:
-  Monitor(ServerState& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
-          MetricsListener listener);
+  Monitor(ServerState& context, std::span<EventLoop> reader_loops, const BackgroundLoops& background_loops,
+          const NodeOptions& node_options, MetricsListener listener);
   ~Monitor() override { stop(); }
 
   // Thread-safe. /readyz fails from now on.
@@ -33,6 +34,7 @@ class Monitor final : private MonitoringServer::Endpoints {
   EventLoop loop_;
   ServerState& context_;
   EventReporter events_;
+  FlightSampler flight_sampler_;
   TimePoint control_reply_time_ = loop_.get_time();  // When the control thread last answered.
   MonitoringServer server_;
   TaskGroup tasks_;

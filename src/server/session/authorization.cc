@@ -13,6 +13,7 @@ constexpr auto kPublicInfoFields = std::to_array<std::string_view>({"fstore_vers
                                                                     "role",
                                                                     "state",
                                                                     "warm",
+                                                                    "warm_percent",
                                                                     "ready",
                                                                     "primary_address",
                                                                     "primary_id",

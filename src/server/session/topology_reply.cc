@@ -72,6 +72,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   write_text("zone", topology.zone);
   write_number("serving", condition.is_serving ? 1 : 0);
   write_number("ready", condition.is_ready() ? 1 : 0);
+  write_number("warm_percent", condition.get_warm_percent());
   write_number("draining", condition.is_draining ? 1 : 0);
   if (condition.is_serving) {
     write_number("applied_position", condition.position);

@@ -56,21 +56,6 @@ TEST_F(MemberRegistryTest, ByteCountsOfManyMembersRarelyChangeTheVersion) {
   EXPECT_THAT(registry_.get_version() - first_version, testing::AllOf(testing::Ge(1), testing::Le(10)));
 }
 
-TEST_F(MemberRegistryTest, FleetIsColdWhileMostMembersOfAllZonesAreFilling) {
-  const auto add_cold_member = [&](MemberId id) {
-    Announcement announcement = make_announcement(id);
-    announcement.member.zone = "new";
-    announcement.member.is_filling = true;
-    registry_.record_announcement(announcement, now_);
-    return registry_.make_list("new").is_fleet_cold;
-  };
-  EXPECT_FALSE(add_cold_member(11));
-  EXPECT_TRUE(add_cold_member(12));
-  announce_members(3, kGiB);
-  EXPECT_FALSE(add_cold_member(13));
-  EXPECT_TRUE(add_cold_member(14));
-}
-
 TEST_F(MemberRegistryTest, DiskThatFitsTheDatabaseOwnsAllPacksUnlessACopyCountIsRequested) {
   const auto owns_all_packs = [&] { return registry_.make_list("").members.front().owns_all_packs; };
   announce_members(2, 101 * kGiB);

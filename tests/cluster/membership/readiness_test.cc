@@ -75,7 +75,6 @@ TEST_F(ReadinessTest, EmptyFollowerIsUsableThroughItsPeer) {
   get_node(2).get_disk()->hang();
   ASSERT_TRUE(wait_until_usable(2));
   EXPECT_TRUE(get_status(2).disk.is_covered());
-  EXPECT_FALSE(get_status(2).disk.is_fleet_cold);
 }
 
 TEST_F(ReadinessTest, PeerThatCannotBeReachedDoesNotCount) {
@@ -89,14 +88,17 @@ TEST_F(ReadinessTest, PeerThatCannotBeReachedDoesNotCount) {
   EXPECT_FALSE(wait_until_usable(2));
 }
 
-TEST_F(ReadinessTest, FleetThatIsColdEverywhereIsUsableButNotWarm) {
+TEST_F(ReadinessTest, FleetThatIsColdEverywhereIsUsableOnlyOnceItsDisksAreFilled) {
   create_database();
   for (const size_t index : {1, 2, 3}) {
     fail_pack_reads(index);
     start_follower(index);
   }
-  for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_usable(index, 10s));
-  EXPECT_FALSE(wait_until_warm(1, 5min));
+  EXPECT_FALSE(wait_until_usable(1, 5min));
+  for (const size_t index : {1, 2, 3}) {
+    EXPECT_FALSE(get_status(index).is_usable());
+    EXPECT_LT(get_status(index).get_load_share(), 0.01);
+  }
   for (const size_t index : {1, 2, 3}) remove_faults(index);
   for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_warm(index));
 }

@@ -72,6 +72,37 @@ TEST_F(HotPageTest, FullFileFollowsTheSampledKeys) {
   EXPECT_GE(read_hot_rows(0), kHotRowCount);
 }
 
+TEST_F(HotPageTest, NodeLoadsTheWholeIndexOfEachTableThatIsRead) {
+  start_with_rows();
+  commit_write({"TABLE.CREATE", "later"});
+  fill_table("later", kRowCount, 'a');
+  wait_for_merges();
+  const auto read_first_row_repeatedly = [&](const std::string& table, Duration duration) {
+    for (int count = 0; count < duration / 10ms; ++count, run_for(10ms))
+      run_read(kFollower, {"ROW.GET", table, make_key(0)});
+  };
+  const auto count_index_misses = [&](const std::string& table) {
+    const CacheCounters& counters = get_node(kFollower).get_node().get_page_fetcher().get_cache().get_counters();
+    const uint64_t earlier_count = counters.get_miss_count(EntryKind::kIndex);
+    for (size_t index = 0; index < kRowCount; index += 1000) run_read(kFollower, {"ROW.GET", table, make_key(index)});
+    return counters.get_miss_count(EntryKind::kIndex) - earlier_count;
+  };
+  get_node(kFollower).crash();
+  get_node(kFollower).attach_disk(64 * kMiB);
+  restart_follower();
+  read_first_row_repeatedly("t", 70s);
+
+  // The saved hot set has one key.
+  get_node(kFollower).crash();
+  get_node(kFollower).attach_hot_page_disk({kMiB, 4 * kKiB});
+  restart_node(kFollower);
+  ASSERT_TRUE(run_until([&] { return get_status().is_usable(); }));
+  EXPECT_EQ(count_index_misses("t"), 0);
+
+  read_first_row_repeatedly("later", 70s);
+  EXPECT_EQ(count_index_misses("later"), 0);
+}
+
 TEST_F(HotPageTest, OutdatedPagesAreNotServed) {
   start_with_rows();
   save_hot_rows();
