@@ -46,17 +46,16 @@ def test_outage_during_an_adoption_keeps_the_packs_of_the_installed_checkpoint(c
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="followers that all start with empty disks are ready while they refuse reads", strict=True)
-def test_ready_follower_of_a_cold_fleet_serves_reads(cluster):
+def test_follower_of_a_cold_fleet_is_ready_only_once_it_serves_reads(cluster):
     load_tables(cluster.start_primary(), 2)
     # A store that the fills have saturated: a page takes longer than the 5 s for which a read waits.
     cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": "packs/"})
     followers = [spawn_member(cluster, memory_cache="1MiB") for _ in range(2)]
     for follower in followers:
         follower.wait_until_serving()
-    deadline = time.monotonic() + 30
-    while not followers[0].has_info(ready=1):
-        if time.monotonic() > deadline:
-            return  # A follower that is not ready may refuse reads.
-        time.sleep(0.05)
+    followers[0].wait_for_info(cache_members_connected=2)
+    assert get_error_code(followers[0].connect().call("ROW.GET", 0, 0)) == "UNAVAILABLE"
+    assert all(follower.has_info(ready=0, warm_percent=0) for follower in followers)
+    cluster.page_store.set_faults()
+    followers[0].wait_for_info(ready=1)
     assert get_error_code(followers[0].connect().call("ROW.GET", 0, 0)) is None

@@ -95,7 +95,8 @@ def test_flight_recorder_attributes_slow_seconds_to_the_store(cluster):
 
     info = wait_until(read_rows_and_find_record, "a slow second is attributed to the store")
     record = dict(field.split("=") for field in info["slow_second0"].split(","))
-    assert 0 < int(record["store_reads"]) and float(record["slow_percent"]) > 1
+    assert int(record["store_reads"]) > 0
+    assert float(record["slow_percent"]) > 1
     assert 1 <= info["slow_seconds_store_total"] <= info["slow_seconds_total"]
     wait_until(lambda: 'event="slow_second"' in follower.read_log(), "the follower logs the second")
 

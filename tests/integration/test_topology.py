@@ -34,6 +34,7 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
         "zone": b"west",
         "serving": 1,
         "ready": 1,
+        "warm_percent": 100,
         "draining": 0,
         "applied_position": position,
         "write_timeout_ms": 10_000,

@@ -27,10 +27,8 @@ Task<> Membership::run(DiskCache* disk) {
   while (true) {
     if (disk != nullptr) choose_member_id(*disk);
     if (send_message_) send_announcement(disk);
-    if (!is_placed_ && get_current_time() >= placement_deadline_) {
-      placement_.set_placement({});
-      mark_placed();
-    }
+    // A node whose disk does not open is never listed, and keeps the list that it has received.
+    if (get_current_time() >= placement_deadline_) mark_placed();
     send_pending_requests();
     co_await attached_.wait(get_current_time() + (is_placed_ ? kAnnouncementInterval : kStartInterval));
   }

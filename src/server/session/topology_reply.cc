@@ -62,7 +62,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 19 : 16);
+  writer.write_map_header(condition.is_serving ? 20 : 17);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_text("store_id", fmt::format("{:016x}", topology.options.store_id));

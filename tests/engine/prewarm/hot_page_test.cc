@@ -61,12 +61,12 @@ TEST_F(HotPageTest, RestartedNodeHasItsHotPages) {
 }
 
 TEST_F(HotPageTest, FullFileFollowsTheSampledKeys) {
-  start_with_rows(40 * kKiB);
+  start_with_rows(48 * kKiB);  // One set of hot rows, and the index.
   for (const size_t first_index : {0, 6500, 13'000}) {
     get_node(kFollower).get_node().get_engine().get_key_sampler().clear_samples();
     save_hot_rows(first_index);
   }
-  EXPECT_EQ(get_disk().get_files().data.get_size(), 40 * kKiB);
+  EXPECT_EQ(get_disk().get_files().data.get_size(), 48 * kKiB);
   restart_follower();
   EXPECT_LT(read_hot_rows(13'000), kHotRowCount / 4);
   EXPECT_GE(read_hot_rows(0), kHotRowCount);
