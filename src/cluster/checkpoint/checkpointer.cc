@@ -295,10 +295,10 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     for (const PositionGap& gap : output.manifest.position_gaps) catalog_.position_gaps.add_gap(gap);
   }
   // Before the manifest, which is evidence of the log up to its cut.
-  const BatchCursor floor_batch =
-      co_await feedback_->stored_cuts.wait_until_stored(catalog_.checkpoint.point.next_slot.sequence);
+  const BatchCursor floor_batch = co_await feedback_->stored_cuts.wait_until_stored(
+      catalog_.checkpoint.point.next_slot.sequence, root_.root.floor_batch);
   Root root = root_.root;
-  if (had_log_) root.floor_batch = floor_batch;
+  root.floor_batch = floor_batch;
   root.checkpoint = catalog_.checkpoint;
   root.checkpoint_terms.push_back(root.term);
   const CheckpointName name{root.term, root.checkpoint.id};

@@ -28,9 +28,9 @@ class StoredCuts {
     stored_sequence_ = sequence;
     changed_.notify_all();
   }
-  // Resumes at once for a cut that committed in the store. Forgets earlier cuts.
-  Task<BatchCursor> wait_until_stored(uint64_t sequence) {
-    BatchCursor cursor;
+  // Returns the cut's cursor, and forgets earlier cuts. For a cut that was applied from the store, it returns `cursor`
+  // at once: the root may still name an earlier term's generation, whose members have trimmed up to there.
+  Task<BatchCursor> wait_until_stored(uint64_t sequence, BatchCursor cursor) {
     {
       const MutexLock lock(mutex_);
       cursors_.erase(cursors_.begin(), cursors_.lower_bound(sequence));
