@@ -218,6 +218,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     "history-renamed-table": [Edit("storage/metadata/past_tables.cc", "skipped_tables_.insert(table);", "")],
 }
 
+# Without one of these, a second defense stops the nodes, although the fault model says that they go on.
+LIVENESS_MUTATIONS = {"seal-implied-by-next-term", "outdated-root", "root-succession"}
+
 READS = "router/session/read_forwarder.cc"
 WRITES = "router/session/write_forwarder.cc"
 DISPATCHER = "router/session/command_dispatcher.cc"
@@ -332,7 +335,8 @@ def find_survivors_of_simulation(
         checks = Counter(failure.check for failure in report.failures)
         summary = ", ".join(f"{check} {count}" for check, count in checks.most_common())
         print(f"{name}: {len(report.failures)} of {len(seeds)} seeds fail ({summary})", flush=True)
-        if all(check.startswith(("liveness", "crash")) for check in checks):
+        ignored_checks = ("crash",) if name in LIVENESS_MUTATIONS else ("liveness", "crash")
+        if all(check.startswith(ignored_checks) for check in checks):
             yield name
 
 

@@ -82,7 +82,7 @@ Task<Status> BackupClient::run_purge(bool awaits_deletions) {
     return send_purge_request(primaries.empty() ? nullptr : random_.draw_element(primaries), std::move(request));
   };
   const Term first_term = store_.get_root().term;
-  const Position position = store_.get_model().get_position();
+  const Position position = store_.get_stored_positions().get_highest_position();
   const Result<purge::RewriteSummary> summary = co_await purge::rewrite_database(source_, call_primary, options);
   FSTORE_CO_RETURN_IF_ERROR(summary);
   if (summary->first_checkpoint.point.position < position) {

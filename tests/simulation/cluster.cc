@@ -1,5 +1,8 @@
 #include "simulation/cluster.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace fstore::simulation {
@@ -38,6 +41,21 @@ Response Cluster::run_command(ClientConnection& connection, const CommandLine& c
   return scheduler_.wait_for_future(connection.send_command(command));
 }
 
+Task<> Cluster::set_log_nodes(std::vector<std::string> addresses) {
+  spdlog::info("the operator chooses the log nodes {}", addresses);
+  MemoryObjectStore store(bucket_, 10ms);
+  ErrorReporter errors;
+  RootTracker roots(store, errors);
+  for (bool is_stored = false; !is_stored;) {
+    const StoredRoot stored = (co_await roots.read_root()).value();
+    Root root = stored.root;
+    std::vector<std::string>& former_addresses = root.log_nodes.former_addresses;
+    std::ranges::copy(std::exchange(root.log_nodes.addresses, addresses), std::back_inserter(former_addresses));
+    std::erase_if(former_addresses, [&](const std::string& address) { return std::ranges::count(addresses, address); });
+    is_stored = (co_await roots.replace_root(stored, std::move(root))).has_value();
+  }
+}
+
 void Cluster::isolate_node(size_t index) {
   for (const SimulatedNode& peer : nodes_) {
     network_.block_link(get_node(index).get_address(), peer.get_address());
@@ -63,6 +81,14 @@ SimulatedNode* Cluster::find_primary() {
     if (node.is_primary() && is_newer(node)) primary = &node;
   }
   return primary;
+}
+
+std::optional<size_t> Cluster::find_primary_index() {
+  const SimulatedNode* primary = find_primary();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (&nodes_[index] == primary) return index;
+  }
+  return std::nullopt;
 }
 
 }  // namespace fstore::simulation

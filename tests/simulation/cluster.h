@@ -35,12 +35,17 @@ class Cluster {
   // Runs until the reply arrives. Aborts on a timeout.
   Response run_command(ClientConnection& connection, const CommandLine& command);
 
+  // Names the log nodes in the root, as `fstore log --nodes` does. Without `addresses`, writes commit in the store.
+  // Requires a root of stored format 5.
+  Task<> set_log_nodes(std::vector<std::string> addresses);
+
   // Blocks, or unblocks, both directions between the node and all others. Clients and the store still reach it.
   void isolate_node(size_t index);
   void reconnect_node(size_t index);
 
   // Of the nodes that consider themselves the primary, the one with the highest term; null if there is none.
   SimulatedNode* find_primary();
+  std::optional<size_t> find_primary_index();
   SimulatedNode& get_node(size_t index) { return nodes_.at(index); }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   SimulatedLogNode& get_log_node(size_t index) { return log_nodes_.at(index); }

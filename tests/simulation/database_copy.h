@@ -11,6 +11,7 @@ class DatabaseCopy {
   DatabaseCopy(Cluster& cluster, NodeOptions options, bool is_empty, uint64_t seed)
       : bucket_(cluster.get_executor()),
         node_(cluster.get_scheduler(), cluster.get_network(), bucket_, std::move(options), {}, seed) {
+    if (!cluster.get_bucket().get_location().empty()) bucket_.set_location("copy/");
     for (const std::string& key : is_empty ? std::vector<std::string>() : cluster.get_bucket().get_keys()) {
       FSTORE_CHECK(bucket_.put_object({key, cluster.get_bucket().get_object({key})->body}));
     }

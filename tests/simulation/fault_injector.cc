@@ -28,7 +28,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
       requests_until_interruption_(options.roles.size()),
       page_request_counts_(options.roles.size()),
       log_put_counts_(options.roles.size()) {
-  // Omitting kinds lets each run go deeper into the others.
+  // Omitting kinds lets each run go deeper into the others, and into those of log nodes.
+  const double kind_probability = options.log_node_count > 0 ? random_.draw_value({0.0, 0.15, 0.4}) : 0.4;
   for (const Fault fault : {&FaultInjector::crash_node,
                             &FaultInjector::crash_node,
                             &FaultInjector::drain_node,
@@ -58,7 +59,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             &FaultInjector::restart_during_commit,
                             &FaultInjector::start_node_on_copy,
                             &FaultInjector::reuse_address}) {
-    if (random_.draw_chance(0.4)) faults_.push_back(fault);
+    if (random_.draw_chance(kind_probability)) faults_.push_back(fault);
   }
   for (size_t count = random_.draw_integer(1, kStoreFaultKindCount); count > 0; --count) {
     store_fault_kinds_.push_back(static_cast<StoreFaultKind>(random_.draw_integer(0, kStoreFaultKindCount - 1)));

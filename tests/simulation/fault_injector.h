@@ -29,12 +29,19 @@ class FaultInjector {
   // The node's store requests for pages that clients waited for.
   [[nodiscard]] uint64_t get_page_request_count(size_t index) const { return page_request_counts_[index]; }
 
+  // For the faults of log nodes, which include those of nodes.
+  Task<> crash_node(size_t index);
+  void promote_other_node(size_t excluded_index);
+  size_t draw_node();
+  Duration draw_fault_duration();
+  // Long enough for a takeover, a checkpoint and the deletion of what that releases.
+  Duration draw_collection_duration();
+
  private:
   using Fault = Task<> (FaultInjector::*)(size_t node_index);
 
   Task<> run_schedule();
   Task<> start_node_late(size_t index);
-  Task<> crash_node(size_t index);
   Task<> drain_node(size_t index);
   Task<> pause_node(size_t index);
   Task<> pause_executor(size_t index);
@@ -66,13 +73,7 @@ class FaultInjector {
   Task<> interrupt_takeover(size_t index, Duration duration, bool must_supersede);
   Task<> isolate_from_root(size_t index, Duration duration);
   Task<> run_copy(NodeOptions options, bool is_empty, Duration duration);
-  void promote_other_node(size_t excluded_index);
-
-  size_t draw_node();
   size_t draw_disk_capacity();
-  Duration draw_fault_duration();
-  // Long enough for a takeover, a checkpoint and the deletion of what that releases.
-  Duration draw_collection_duration();
 
   Cluster& cluster_;
   Workload& workload_;

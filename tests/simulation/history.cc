@@ -50,6 +50,16 @@ Exchange& ConnectionHistory::send_request(Request request) {
   return exchanges.emplace_back(std::move(request), connection->send_command(commands.back()));
 }
 
+Task<Status> ConnectionHistory::wait_for_success(TimePoint deadline) {
+  for (Exchange& exchange : exchanges) {
+    co_await exchange.future.wait_until_ready(deadline + 90s);
+    const Response* response = exchange.poll_response();
+    if (response != nullptr && response->get_error_code().empty()) continue;
+    co_return make_error(ErrorCode::kUnavailable, "{}", describe_exchange(exchange));
+  }
+  co_return Status();
+}
+
 std::string ConnectionHistory::describe_exchange(const Exchange& exchange) const {
   constexpr size_t kMaxTextBytes = 300;
   std::string commands;

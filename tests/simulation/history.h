@@ -59,6 +59,8 @@ struct ConnectionHistory {
   std::deque<Exchange> exchanges;
 
   Exchange& send_request(Request request);
+  // Fails if a reply is an error, or is missing 90 s after `deadline`.
+  Task<Status> wait_for_success(TimePoint deadline);
   [[nodiscard]] std::string describe_exchange(const Exchange& exchange) const;
 };
 

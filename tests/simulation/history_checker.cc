@@ -131,6 +131,11 @@ class HistoryChecker {
                               event.connection->describe_exchange(*event.exchange), minimum);
   }
 
+  // A batch on two log nodes is committed before any node knows that. It counts once a reply or the store has shown it.
+  [[nodiscard]] Position find_visible_position(TimePoint time) const {
+    return std::max(store_.get_stored_positions().find_position_before(time), reported_.find_position_before(time));
+  }
+
   void check_reply(const Event& event) {
     const Response& response = *event.response;
     const std::string_view code = response.get_error_code();
@@ -164,6 +169,7 @@ class HistoryChecker {
     require_condition(event, position <= committed_.find_position_before(event.response->reply_time + 1ns),
                       "durability");
     require_position(event, position, event.session->position, "session-order");
+    reported_.add_observation(event.response->reply_time, position);
     if (event.connection->is_routed) return;
     NodeState& node = nodes_[event.connection->node_index];
     if (std::exchange(node.start_count, event.connection->start_count) != node.start_count) {
@@ -171,8 +177,7 @@ class HistoryChecker {
     }
     require_position(event, position, node.position_before_restart, "restart-order");
     // The previous process could have served anything that was committed.
-    require_position(event, position, committed_.find_position_before(event.connection->node_start_time),
-                     "log-end-at-start");
+    require_position(event, position, find_visible_position(event.connection->node_start_time), "log-end-at-start");
     node.position = std::max(node.position, position);
   }
 
@@ -193,7 +198,7 @@ class HistoryChecker {
     const Transaction& transaction = event.exchange->request.transaction;
     const Response& response = *event.response;
     if (const std::string_view code = response.get_error_code(); !code.empty()) {
-      require_position(event, *position, committed_.find_position_before(response.arrival_time), "write-order");
+      require_position(event, *position, find_visible_position(response.arrival_time), "write-order");
       if (code == "CONFLICT" && response.value.text.find("was discarded") != std::string::npos) {
         return require_condition(event, store_.may_be_released(std::stoul(transaction.front().table)), "write-failure");
       }
@@ -206,7 +211,7 @@ class HistoryChecker {
     model_.evaluate_transaction(transaction, *position - 1, &values);
     require_condition(event, list_incremented_values(event.exchange->request, response.value) == values,
                       "acknowledged-write");
-    require_position(event, *position, committed_.find_position_before(response.arrival_time) + 1, "write-order");
+    require_position(event, *position, find_visible_position(response.arrival_time) + 1, "write-order");
     require_position(event, *position, previous_position + 1, "session-order");
     acknowledged_.add_observation(response.reply_time, *position);
   }
@@ -231,7 +236,7 @@ class HistoryChecker {
       require_position(event, *position, acknowledged_.find_position_before(response.arrival_time), "latest");
     }
     if (!std::exchange(session.has_read, true) && !request.after) {
-      require_position(event, *position, committed_.find_position_before(response.arrival_time), "first-read");
+      require_position(event, *position, find_visible_position(response.arrival_time), "first-read");
     }
 
     const std::optional<Elements> expected = evaluate_read(request, model_, *position);
@@ -274,6 +279,7 @@ class HistoryChecker {
   const history::PositionTimeline& committed_;
   Verdict& verdict_;
   history::PositionTimeline acknowledged_;
+  history::PositionTimeline reported_;  // By any reply.
   std::set<Position> acknowledged_records_;
   std::vector<const Transaction*> indeterminate_writes_;
   std::vector<Position> matched_records_;  // By index in indeterminate_writes_; 0 for none.

@@ -1,15 +1,17 @@
 // Runs consecutive seeds and prints one line for each. scripts/simulate.py runs it in parallel.
 #include <CLI/CLI.hpp>
+#include <array>
 #include <cstdio>
 
 #include "simulation/damage/damage_simulation.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failure of the current seed, like a signal.
 int main(int argument_count, char** arguments) {
-  using fstore::simulation::run_damage_simulation;
-  using fstore::simulation::run_simulation;
   using fstore::simulation::SimulationResult;
   using fstore::simulation::Violation;
+  constexpr std::array kScenarios = {std::pair("transient", &fstore::simulation::run_simulation),
+                                     std::pair("log-nodes", &fstore::simulation::run_log_node_simulation),
+                                     std::pair("damage", &fstore::simulation::run_damage_simulation)};
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   std::string log_level = "off";
@@ -19,20 +21,22 @@ int main(int argument_count, char** arguments) {
   application.add_option("--seed-count", seed_count);
   application.add_option("--log-level", log_level, "info: faults and roles; debug: the store; trace: all replies")
       ->check(CLI::IsMember({"off", "info", "debug", "trace"}));
-  application.add_option("--scenario", scenario, "transient: the store keeps its objects; damage: it does not")
-      ->check(CLI::IsMember({"all", "transient", "damage"}));
+  application
+      .add_option("--scenario", scenario,
+                  "transient: the store keeps its objects; log-nodes: the same with log nodes; damage: it does not")
+      ->check(CLI::IsMember({"all", "transient", "log-nodes", "damage"}));
   CLI11_PARSE(application, argument_count, arguments);
 
   std::map<std::string, uint64_t> seed_counts;
   bool has_failed = false;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SimulationResult result;
-    if (scenario != "damage") result = run_simulation(seed, spdlog::level::from_str(log_level));
-    if (scenario != "transient" && !result.violation) {
-      SimulationResult damage_result = run_damage_simulation(seed, spdlog::level::from_str(log_level));
-      result.violation = damage_result.violation;
-      result.digest ^= damage_result.digest;
-      result.branch_counts.merge(damage_result.branch_counts);
+    for (const auto& [name, run_scenario] : kScenarios) {
+      if (result.violation || (scenario != "all" && scenario != name)) continue;
+      SimulationResult part = run_scenario(seed, spdlog::level::from_str(log_level));
+      result.violation = part.violation;
+      result.digest ^= part.digest;
+      result.branch_counts.merge(part.branch_counts);
     }
     for (const auto& [branch, count] : result.branch_counts) ++seed_counts[branch];
     if (const std::optional<Violation>& violation = result.violation) {

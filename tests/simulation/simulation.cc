@@ -7,6 +7,8 @@
 #include "simulation/backup_client.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
+#include "simulation/log_nodes/log_node_check.h"
+#include "simulation/log_nodes/log_node_faults.h"
 #include "simulation/restore_check.h"
 #include "simulation/run_observer.h"
 #include "simulation/slow_member_check.h"
@@ -27,7 +29,7 @@ bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0;
 bool has_history(const ClusterOptions& options) { return options.seed % 3 == 0; }
 bool has_backups(const ClusterOptions& options) { return options.seed % 5 == 0; }
 
-ClusterOptions draw_cluster_options(Random& random) {
+ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
   using enum StartupRole;
   ClusterOptions options{.roles = {kPrimary}, .seed = random.draw_seed()};
   for (size_t count = random.draw_value({1, 1, 2, 2, 2, 3, 4}); count > 0; --count) {
@@ -73,20 +75,29 @@ ClusterOptions draw_cluster_options(Random& random) {
     checkpoint.kept_checkpoint_interval = random.draw_duration(20ms, 3s);
     if (random.draw_chance(0.7)) options.node.new_database_format = kNewestStoredFormat;
   }
+  if (has_log_nodes) {
+    options.log_node_count = random.draw_integer(quorum::kMemberCount, 6);
+    if (random.draw_chance(0.9)) options.node.new_database_format = kNewestStoredFormat;
+  }
   return options;
 }
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed)
+  Simulation(uint64_t seed, bool has_log_nodes)
       : has_routers_(seed / kSeedBlockSize % 2 == 1),
-        random_(seed),
-        options_(draw_cluster_options(random_)),
+        random_(has_log_nodes ? ~seed : seed),
+        options_(draw_cluster_options(random_, has_log_nodes)),
         cluster_(options_),
         scope_(cluster_.get_executor()),
         store_(cluster_.get_bucket(), options_.node.primary.checkpoint.retention, verdict_),
         workload_(cluster_, store_, random_.draw_seed()),
-        faults_(cluster_, workload_, options_, random_.draw_seed()) {}
+        faults_(cluster_, workload_, options_, random_.draw_seed()) {
+    if (!has_log_nodes) return;
+    // Only its location keeps a copy of the bucket from using the log nodes of the original.
+    cluster_.get_bucket().set_location("original/");
+    log_faults_.emplace(cluster_, store_, members_, faults_, random_.draw_seed());
+  }
   ~Simulation() {
     for (SimulatedNode& node : cluster_.get_nodes()) node.crash();
     for (DatabaseCopy& copy : faults_.get_copies()) copy.get_node().crash();
@@ -140,6 +151,7 @@ class Simulation {
 
   Task<Status> run_phases() {
     faults_.start_faults();
+    if (log_faults_) log_faults_->start_faults();
     if (has_routers_) workload_.start_routers();
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
@@ -150,6 +162,7 @@ class Simulation {
     co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));
     upgrade.cancel_all();
     workload_.stop_clients();
+    if (log_faults_) log_faults_->stop_faults();
     faults_.stop_faults();
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
@@ -157,6 +170,7 @@ class Simulation {
     backups_.stop();
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_recovery());
     if (has_backups(options_)) FSTORE_CO_RETURN_IF_ERROR(co_await backups_.run_final_purge());
+    if (log_faults_) co_return co_await check_log_nodes();
     if (!random_.draw_chance(0.15)) co_return Status();
     // The simulated retention is shorter than the time that it takes to detect a slow member. A real one is not.
     faults_.get_store_faults().add_window(
@@ -165,6 +179,15 @@ class Simulation {
     FSTORE_CO_RETURN_IF_ERROR(co_await check.run());
     faults_.get_store_faults().clear_windows();
     co_return co_await wait_for_recovery();
+  }
+
+  Task<Status> check_log_nodes() {
+    LogNodeCheck check(cluster_, workload_, store_, faults_, random_.draw_seed());
+    FSTORE_CO_RETURN_IF_ERROR(co_await check.check_steady_state());
+    if (!random_.draw_chance(0.4)) co_return Status();
+    FSTORE_CO_RETURN_IF_ERROR(co_await check.check_availability());
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+    co_return co_await check.check_steady_state();
   }
 
   Task<Status> wait_for_recovery() {
@@ -204,7 +227,7 @@ class Simulation {
                              store_.get_root().term);
       }
       if (!position && cluster_.find_primary() != nullptr) position = store_.get_model().get_position();
-      static_cast<void>(co_await commit_write(deadline));
+      static_cast<void>(co_await workload_.commit_write(deadline));
       co_await sleep_for(kInspectionInterval);
     }
     faults_.stop_faults();
@@ -228,7 +251,7 @@ class Simulation {
       if (get_current_time() >= deadline) {
         co_return make_error(ErrorCode::kUnavailable, "no checkpoint after position {}", position);
       }
-      if (store_.get_model().get_position() == position) static_cast<void>(co_await commit_write(deadline));
+      if (store_.get_model().get_position() == position) static_cast<void>(co_await workload_.commit_write(deadline));
       co_await sleep_for(kInspectionInterval);
     }
     faults_.get_store_faults().clear_windows();
@@ -250,7 +273,7 @@ class Simulation {
   Task<Status> check_recovery(Term& written_term, TimePoint deadline) {
     const Term term = store_.get_root().term;
     if (written_term != term || term == 0) {
-      FSTORE_CO_RETURN_IF_ERROR(co_await commit_write(deadline));
+      FSTORE_CO_RETURN_IF_ERROR(co_await workload_.commit_write(deadline));
       spdlog::info("writes have resumed");
       written_term = term;
     }
@@ -310,18 +333,6 @@ class Simulation {
     return {};
   }
 
-  Task<Status> commit_write(TimePoint deadline) {
-    for (size_t index = 0; index < options_.roles.size(); ++index) {
-      if (&cluster_.get_node(index) != cluster_.find_primary()) continue;
-      const std::string table = fmt::format("final{}", store_.get_model().get_position());
-      ConnectionHistory& connection = workload_.open_connection(index);
-      connection.send_request(
-          {Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
-      co_return co_await wait_for_success(connection, deadline);
-    }
-    co_return make_error(ErrorCode::kUnavailable, "no node is the primary");
-  }
-
   Task<Status> read_database(size_t index, TimePoint deadline) {
     constexpr size_t kLimit = 100'000;
     const std::shared_ptr<const Snapshot> snapshot = cluster_.get_node(index).get_node().get_engine().get_snapshot();
@@ -333,17 +344,7 @@ class Simulation {
     for (const auto& [name, table] : store_.get_model().list_tables(store_.get_model().get_position())) {
       connection.send_request({.type = Request::Type::kScan, .rows = {{std::string(name)}}, .limit = kLimit});
     }
-    co_return co_await wait_for_success(connection, deadline);
-  }
-
-  static Task<Status> wait_for_success(ConnectionHistory& connection, TimePoint deadline) {
-    for (Exchange& exchange : connection.exchanges) {
-      co_await exchange.future.wait_until_ready(deadline + kRecoveryTimeout);
-      const Response* response = exchange.poll_response();
-      if (response != nullptr && response->get_error_code().empty()) continue;
-      co_return make_error(ErrorCode::kUnavailable, "{}", connection.describe_exchange(exchange));
-    }
-    co_return Status();
+    co_return co_await connection.wait_for_success(deadline);
   }
 
   void check_write_timeouts() {
@@ -432,6 +433,8 @@ class Simulation {
   StoreAuditor store_;
   Workload workload_;
   FaultInjector faults_;
+  MemberAuditor members_{cluster_, store_};
+  std::optional<LogNodeFaults> log_faults_;
   BackupClient backups_{cluster_, store_, verdict_, options_.seed};
   RunObserver observer_{cluster_, [this](std::string_view name) { observe_branch(name); }};
 };
@@ -440,7 +443,14 @@ class Simulation {
 
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
   spdlog::set_level(log_level);
-  return Simulation(seed).run();
+  return Simulation(seed, /*has_log_nodes=*/false).run();
+}
+
+SimulationResult run_log_node_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
+  spdlog::set_level(log_level);
+  SimulationResult result = Simulation(seed, /*has_log_nodes=*/true).run();
+  if (result.violation) result.violation->message += " (--scenario log-nodes)";
+  return result;
 }
 
 }  // namespace fstore::simulation

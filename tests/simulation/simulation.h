@@ -20,5 +20,7 @@ inline constexpr uint64_t kSeedBlockSize = 1000;
 
 // The result depends only on `seed`. It sets the level and the format of the default logger.
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level = spdlog::level::off);
+// The same with log nodes and their faults.
+SimulationResult run_log_node_simulation(uint64_t seed, spdlog::level::level_enum log_level = spdlog::level::off);
 
 }  // namespace fstore::simulation

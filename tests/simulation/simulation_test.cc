@@ -144,6 +144,27 @@ TEST(SimulationTest, SeedsWithRoutersPassAndReachTheirRareBranches) {
   }
 }
 
+TEST(SimulationTest, SeedsWithLogNodesPassAndReachTheirRareBranches) {
+  std::set<std::string> reached_branches;
+  for (uint64_t index = 0; index < kSeedCount / 4; ++index) {
+    const uint64_t seed = index % 4 == 3 ? kSeedBlockSize + index : index;
+    std::cout << "seed " << seed << ' ' << std::flush;
+    const SimulationResult result = run_log_node_simulation(seed);
+    ASSERT_FALSE(result.violation) << result.violation->check << ": " << result.violation->message;
+    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
+    if (index >= 4) continue;
+    EXPECT_EQ(run_log_node_simulation(seed).digest, result.digest);
+  }
+  for (const char* branch :
+       {"batch committed on log nodes", "commits and fresh reads during an outage of the store", "generation closed",
+        "generation of two members opened", "log disk damaged", "log node exits after a failed write",
+        "log node trimmed", "store commit after the loss of two log nodes",
+        "switch repeated after another update of the root", "tail of a generation stored",
+        "takeover while a log node hangs"}) {
+    EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
+  }
+}
+
 TEST(SimulationTest, SeedsWithDamagePassAndReachTheirRareBranches) {
   std::set<std::string> reached_branches;
   for (uint64_t seed = 0; seed < kSeedCount / 3; ++seed) {

@@ -1,5 +1,7 @@
 #include "simulation/store_auditor.h"
 
+#include <fmt/ranges.h>
+
 #include "runtime/base/coverage.h"
 #include "storage/metadata/root_backup.h"
 
@@ -112,35 +114,87 @@ void StoreAuditor::observe_log_object(LogSlot slot, const SharedBytes& body) {
 void StoreAuditor::commit_segment(const SharedBytes& body) {
   const std::string key = get_log_key(next_slot_);
   const Segment segment = decode_segment(body).value();
-  if (segment.header.slot != next_slot_ || segment.header.get_gap_start() != model_.get_position()) {
+  const Position stored_position = stored_positions_.get_highest_position();
+  if (segment.header.slot != next_slot_ || segment.header.get_gap_start() != stored_position ||
+      segment.header.is_partial) {
     verdict_.report_violation("log-order", "{} follows position {}, expected {}", key, segment.header.get_gap_start(),
-                              model_.get_position());
+                              stored_position);
   }
-  record_overdue_leases();
-  model_.skip_to(segment.header.previous_position);
-  const uint64_t time_ms = segment.header.time_ms;
-  for (const LogRecord& record : segment.records) {
-    for (const Operation& operation : record) {
-      if (operation.type != OperationType::kAttachPacks) continue;
-      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation.value)) {
-        attachment_sequences_[get_pack_key(usage.pack)] = next_slot_.sequence;
-        if (!bucket_.get_object({get_pack_key(usage.pack)}))
-          verdict_.report_violation("lease", "{} attaches the deleted {}", key, get_pack_key(usage.pack));
-      }
-    }
-    const Status status = model_.apply_record(record);
-    if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
-    commit_times_[model_.get_position()] = get_time();
-    send_times_ms_[model_.get_position()] = time_ms != 0 ? time_ms : bucket_.get_executor().get_wall_time_ms();
-  }
+  commit_records(segment);
   history_.observe_segment(segment);
+  spdlog::debug("committed {} up to position {}", key, segment.get_end_position());
+  needed_segments_[next_slot_.sequence++] = key;
+  segment_ends_[next_slot_] = segment.get_end_position();
+  stored_positions_.add_observation(get_time(), segment.get_end_position());
+}
+
+void StoreAuditor::commit_batch(const SharedBytes& body, bool is_generation_open) {
+  const Segment batch = decode_segment(body).value();
+  if (!is_generation_open && batch.get_end_position() > stored_positions_.get_highest_position()) {
+    return verdict_.report_violation("lost-batch", "position {} commits on a generation that the root has closed",
+                                     batch.get_end_position());
+  }
+  commit_records(batch);
+}
+
+void StoreAuditor::commit_records(const Segment& segment) {
+  const SegmentHeader& header = segment.header;
+  record_overdue_leases();
+  if (header.previous_position > model_.get_position()) {
+    if (header.get_gap_start() != model_.get_position()) {
+      verdict_.report_violation("lost-batch", "a gap of {} follows position {}, but the log has reached {}",
+                                get_log_key(header.slot), header.get_gap_start(), model_.get_position());
+    }
+    model_.skip_to(header.previous_position);
+  }
+  Position position = header.previous_position;
+  for (const LogRecord& record : segment.records) {
+    const uint64_t hash = compute_hash(encode_value(record));
+    if (++position > model_.get_position()) {
+      commit_record(record, header);
+      record_hashes_[position] = hash;
+    } else if (record_hashes_[position] != hash) {
+      verdict_.report_violation("lost-batch", "{} replaces the committed record at position {}",
+                                get_log_key(header.slot), position);
+    }
+  }
   for (const LeaseId lease : list_live_exports()) {
     history_.observe_export(lease, root_, bucket_.get_executor().get_wall_time_ms());
   }
-  spdlog::debug("committed {} up to position {}", key, model_.get_position());
-  needed_segments_[next_slot_.sequence++] = key;
-  segment_ends_[next_slot_] = model_.get_position();
   committed_positions_.add_observation(get_time(), model_.get_position());
+}
+
+void StoreAuditor::commit_record(const LogRecord& record, const SegmentHeader& header) {
+  const std::string key = get_log_key(header.slot);
+  for (const Operation& operation : record) {
+    if (operation.type != OperationType::kAttachPacks) continue;
+    for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation.value)) {
+      attachment_sequences_[get_pack_key(usage.pack)] = header.slot.sequence;
+      if (!bucket_.get_object({get_pack_key(usage.pack)}))
+        verdict_.report_violation("lease", "{} attaches the deleted {}", key, get_pack_key(usage.pack));
+    }
+  }
+  const Status status = model_.apply_record(record);
+  if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
+  commit_times_[model_.get_position()] = get_time();
+  send_times_ms_[model_.get_position()] =
+      header.time_ms != 0 ? header.time_ms : bucket_.get_executor().get_wall_time_ms();
+}
+
+void StoreAuditor::observe_generation(const LogGeneration& previous) {
+  const LogGeneration& generation = root_.generation;
+  if (generation.serial == previous.serial && generation.nonce == previous.nonce) return;
+  spdlog::info("the root names generation {} with the members {}", generation.serial, generation.members);
+  if (generation.is_open()) {
+    if (generation.members.size() == 2) record_rare_branch("generation of two members opened");
+    if (!opened_generations_.insert({generation.term, generation.nonce}).second) {
+      verdict_.report_violation("root-order", "version {} opens a generation again", root_.version);
+    }
+  }
+  if (stored_positions_.get_highest_position() != model_.get_position()) {
+    verdict_.report_violation("lost-batch", "version {} of the root ends a generation at position {}, expected {}",
+                              root_.version, stored_positions_.get_highest_position(), model_.get_position());
+  }
 }
 
 void StoreAuditor::observe_root(const std::string& body) {
@@ -155,6 +209,7 @@ void StoreAuditor::observe_root(const std::string& body) {
   if (previous.database_id != 0 && !is_successor) {
     return verdict_.report_violation("root-order", "version {} does not follow its predecessor", root_.version);
   }
+  observe_generation(previous.generation);
   if (root_.term != previous.term) predecessor_address_ = previous.primary_address;
   history_.observe_root(previous, root_, bucket_.get_executor().get_wall_time_ms());
   if (root_.history != previous.history) record_history_releases(previous);

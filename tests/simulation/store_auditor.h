@@ -11,8 +11,16 @@
 
 namespace fstore::simulation {
 
+struct GenerationName {
+  Term term = 0;
+  uint64_t nonce = 0;
+
+  auto operator<=>(const GenerationName&) const = default;
+};
+
 // Observes every change of the bucket. It derives the committed log, which is the truth for all other checks: a
-// segment is committed at the instant when it and all earlier ones exist. It also checks each root and each deletion.
+// segment is committed at the instant when it and all earlier ones exist, unless its batches have committed on log
+// nodes before. It also checks each root and each deletion.
 class StoreAuditor {
  public:
   StoreAuditor(MemoryBucket& bucket, Duration retention, Verdict& verdict);
@@ -21,6 +29,11 @@ class StoreAuditor {
   [[nodiscard]] const DatabaseModel& get_model() const { return model_; }
   DatabaseModel& get_model() { return model_; }
   [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
+  // Behind the committed positions while the log nodes have batches that the store lacks.
+  [[nodiscard]] const history::PositionTimeline& get_stored_positions() const { return stored_positions_; }
+  // Two log nodes have synced the batch. Unless `is_generation_open`, it must be in the store already.
+  void commit_batch(const SharedBytes& body, bool is_generation_open);
+  [[nodiscard]] bool was_generation_opened(GenerationName name) const { return opened_generations_.contains(name); }
   [[nodiscard]] const Root& get_root() const { return root_; }
   // Returns the root without the checkpoints that a full store may have released.
   [[nodiscard]] Root get_intact_root() const;
@@ -47,7 +60,11 @@ class StoreAuditor {
   void observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current);
   void observe_log_object(LogSlot slot, const SharedBytes& body);
   void commit_segment(const SharedBytes& body);
+  // Adds the records that the model lacks, and compares the others with it.
+  void commit_records(const Segment& segment);
+  void commit_record(const LogRecord& record, const SegmentHeader& header);
   void observe_root(const std::string& body);
+  void observe_generation(const LogGeneration& previous);
   void record_history_releases(const Root& previous);
   // True if the history has needed the object `key` within the last `max_age`.
   [[nodiscard]] bool was_in_history(const std::string& key, Duration max_age) const;
@@ -64,6 +81,9 @@ class StoreAuditor {
   CheckpointAuditor checkpoints_;
   HistoryAuditor history_{verdict_};
   history::PositionTimeline committed_positions_;
+  history::PositionTimeline stored_positions_;
+  std::set<GenerationName> opened_generations_;
+  std::map<Position, uint64_t> record_hashes_;
   std::map<Position, TimePoint> commit_times_;
   std::map<Position, uint64_t> send_times_ms_;
   std::set<LeaseId> releasable_leases_;

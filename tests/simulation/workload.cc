@@ -45,6 +45,15 @@ ConnectionHistory& Workload::open_connection(size_t node_index) {
   return history_.emplace_back(node_index, node.get_start_count(), node.get_start_time(), node.connect_client());
 }
 
+Task<Status> Workload::commit_write(TimePoint deadline) {
+  const std::optional<size_t> index = cluster_.find_primary_index();
+  if (!index) co_return make_error(ErrorCode::kUnavailable, "no node is the primary");
+  const std::string table = fmt::format("final{}", store_.get_model().get_position());
+  ConnectionHistory& connection = open_connection(*index);
+  connection.send_request({Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
+  co_return co_await connection.wait_for_success(deadline);
+}
+
 ConnectionHistory& Workload::open_routed_connection() {
   const size_t index = random_.draw_integer(0, routers_->get_routers().size() - 1);
   return history_.emplace_back(index, 0, kDistantPast, routers_->get_routers()[index].connect_client(), true);

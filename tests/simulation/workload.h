@@ -21,6 +21,8 @@ class Workload {
   void stop_clients();
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);
+  // Creates a table on the newest primary, with one attempt.
+  Task<Status> commit_write(TimePoint deadline);
   History& get_history() { return history_; }
   size_t choose_node(bool prefers_primary);
 

@@ -30,6 +30,9 @@ class MemoryBucket {
   [[nodiscard]] Executor& get_executor() const { return executor_; }
   // Not thread-safe.
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  // Empty by default, so that no bucket counts as a duplicate of another. Not thread-safe.
+  void set_location(std::string location) { location_ = std::move(location); }
+  [[nodiscard]] const std::string& get_location() const { return location_; }
   // A put fails with kStoreFull unless its body fits beside all objects, including one that it replaces.
   void set_capacity(size_t byte_count) { capacity_bytes_ = byte_count; }
   [[nodiscard]] size_t get_stored_bytes() const { return stored_bytes_; }
@@ -49,6 +52,7 @@ class MemoryBucket {
   Executor& executor_;
   size_t listing_page_size_;
   Observer observer_;
+  std::string location_;
   std::atomic<size_t> capacity_bytes_ = std::numeric_limits<size_t>::max();
   std::atomic<size_t> stored_bytes_ = 0;
   mutable std::mutex mutex_;
@@ -110,6 +114,7 @@ class MemoryObjectStore final : public ObjectStore {
   Future<Result<ObjectListing>> list_page(ListRequest request) override;
   Future<Status> submit_deletion(DeleteRequest request) override;
   [[nodiscard]] StoreTraffic get_traffic() const override;
+  [[nodiscard]] std::string get_location() const override { return bucket_.get_location(); }
 
   void set_latency(Duration latency);
   void set_request_hook(RequestHook hook);

@@ -105,8 +105,7 @@ class DamageSimulation final : private DamageContext {
       const size_t index = draw_node();
       if (cluster.get_node(index).is_primary()) requests.spawn(ledger.write_row(index));
       if (const size_t count = ledger.get_row_count(); count > 0) {
-        // A store that ignores a condition can make a node stale.
-        const bool is_latest = fault_.inject != apply_late_root_update && random.draw_chance(0.3);
+        const bool is_latest = random.draw_chance(0.3);
         requests.spawn(ledger.check_row(draw_node(), count - random.draw_scaled(1, count), is_latest));
       }
     }

@@ -24,6 +24,12 @@ Task<> lose_seal(DamageContext& context) {
   SimulatedNode& deposed = context.cluster.get_node(deposed_index);
   context.cluster.isolate_node(deposed_index);
   deposed.pause();
+  // Without a checkpoint of the successor, a starting node has to read the slot.
+  const bool is_slot_read = context.random.draw_chance(0.5);
+  if (is_slot_read) {
+    context.store_faults.add_window(
+        {.end_time = kNoDeadline, .operation = StoreOperation::kPut, .key_prefix = "packs/"});
+  }
   co_await context.wait_for_primary();
   co_await sleep_for(context.random.draw_duration(1ms, 3s));
   MemoryBucket& bucket = context.get_bucket();
@@ -36,6 +42,8 @@ Task<> lose_seal(DamageContext& context) {
   deposed.resume();
   co_await writes.join();
   context.cluster.reconnect_node(deposed_index);
+  if (is_slot_read) context.stop_nodes();
+  context.store_faults.clear_windows();
 }
 
 // Only the followers show that these segments have existed.
@@ -55,6 +63,10 @@ Task<> lose_last_segments(DamageContext& context) {
   for (const SegmentHeader& header : std::span(headers).last(context.random.draw_integer(1, headers.size()))) {
     context.get_bucket().delete_object(get_log_key(header.slot));
   }
+  context.ledger.allow_stale_reads_until(kNoDeadline);
+  context.start_nodes();
+  co_await context.wait_for_primary();
+  context.ledger.allow_stale_reads_until(get_current_time());
 }
 
 // A later segment shows that the damaged one was stored.

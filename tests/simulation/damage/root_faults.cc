@@ -8,6 +8,7 @@ Task<> apply_late_root_update(DamageContext& context) {
   const Root root = context.roots[context.roots.size() - 1 - age];
   spdlog::info("fault: the root returns to version {} of term {}", root.version, root.term);
   context.remedy = Remedy::kRestart;
+  context.ledger.allow_stale_reads_until(kNoDeadline);
   FSTORE_CHECK(context.get_bucket().put_object({std::string(kRootKey), share_bytes(encode_object(root))}));
   if (context.random.draw_chance(0.3)) context.stop_nodes();
   co_return;

@@ -40,6 +40,7 @@ Task<bool> WriteLedger::write_row(size_t node_index) {
 
 Task<Status> WriteLedger::check_row(size_t node_index, size_t row_index, bool is_latest) {
   const AcknowledgedRow& row = rows_[row_index];
+  const TimePoint start_time = get_current_time();
   CommandLine command{"ROW.GET", "t", row.key, "AFTER", std::to_string(is_latest ? 0 : row.position)};
   if (is_latest) command.emplace_back("LATEST");
   const Response response = co_await send_command(node_index, command);
@@ -54,7 +55,7 @@ Task<Status> WriteLedger::check_row(size_t node_index, size_t row_index, bool is
   } else if (!code.empty() && code != "NOTABLE") {
     co_return make_error(ErrorCode::kUnavailable, "{}", describe_read());
   } else if ((!code.empty() || response.value.elements.at(2).text != make_value(row.key)) &&
-             !(is_latest && row.may_be_lost)) {
+             !(is_latest && (row.may_be_lost || start_time < stale_end_time_))) {
     verdict_.report_violation(row.may_be_lost ? "diverged-token" : "lost-write", "{}", describe_read());
   }
   co_return Status();

@@ -23,6 +23,8 @@ class WriteLedger {
   [[nodiscard]] size_t get_row_count() const { return rows_.size(); }
   // The rows so far whose position exceeds `position` may get DIVERGED from now on.
   void allow_loss_after(Position position);
+  // While the store hides the end of the log, a node that has no evidence of that can serve LATEST from an old state.
+  void allow_stale_reads_until(TimePoint time) { stale_end_time_ = time; }
   [[nodiscard]] Position get_highest_position() const;
 
  private:
@@ -38,6 +40,7 @@ class WriteLedger {
   Verdict& verdict_;
   std::deque<AcknowledgedRow> rows_;
   uint64_t sent_count_ = 0;
+  TimePoint stale_end_time_ = kDistantPast;
 };
 
 }  // namespace fstore::simulation
