@@ -21,7 +21,7 @@ observation of plain values, so the unit tests need no executor.
 
 - **Health** is a stall that the primary measures on its own work. The candidate repeats that work and then finds the end of the log. One comparison decides.
   Progress in the store counts only against silence, and only the log's, since the root also changes when the history's ages are stored.
-- **A takeover is such work.** Its age is the stall, so no step needs to report anything.
+- **A takeover is such work.** The time since its last completed step is the stall.
 - **An exit** needs a live stream that closed, and a failed connection within 500 ms of the last heartbeat. A refusal alone is no evidence: a follower behind a
   rejecting firewall would depose every primary.
 - **Silence** starts the preparation after a third of the timeout. The catalog is read beside it, and stops the takeover only if it has failed by then. After an
@@ -55,3 +55,23 @@ proving their freshness every 600 ms instead of 100 ms.
 - The first notice carried the required reachability in its body. 33 of 1,000 simulation seeds failed; those examined had overwritten an immutable object. Each level now has its own key.
 - A primary without the store cannot tell a partition from an outage, and its remaining followers prove nothing. So no node names a primary without a proof
   from the last 7.5 s. A limit of 5 s, which 0.4.0 had for a primary that had lost a follower, would also refuse writes in outages that they can outlast.
+- "A takeover's age is its stall" was wrong. A successor whose read of a manifest and whose seal took 3.2 s each was deposed after 5.5 s by the primary that had
+  just handed over. The claim, its verification and each advance of the log's end now restart the stall. Retries do not, so the number of restarts is bounded.
+- Refusing the sequencer's waiting writes at the suspension seemed harmless, but no successor is known then, so they got `READONLY primary=unknown`. The sequencer now
+  returns them, and they are held like later writes. Two rarer causes of that reply were a successor that had not yet received the reply to its claim, and a
+  resumed primary to which a follower had reported the late claim.
+- A starting primary gave up its claim only for a verified primary. The verification needs a PUT, as the claim does, so the two raced when the store recovered.
+  Any heartbeat now counts, as it does at the start.
+
+## Size
+
+The goal was less code than in 0.4.0. It was missed. These are lines of sources and headers:
+
+| Part | 0.4.0 | Now |
+| --- | --- | --- |
+| `Node` and its options, the detection of failures, switchovers | 1,286 | 1,745 |
+| `takeover` | 213 | 153 |
+| Tracking, checking and backing up the root | 885 | 801 |
+
+Sealing has moved from `takeover` to the log, and `fstore repair` adds 740 lines. The machine and its observation cost about 400 lines that the direct calls of 0.4.0 did not need.
+Dividing `RoleDriver` into three classes added 135 more, mostly declarations. Reaching the old size would mean deleting rules that prevent outages, which was not tried.

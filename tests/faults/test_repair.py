@@ -121,7 +121,7 @@ def test_writes_from_a_lost_segment_on_are_discarded_and_their_tokens_diverge(cl
     primary, positions, keys = write_log_tail(cluster, create_history=history)
     kill_and_clear_faults(cluster, primary)
     damage_object(cluster, keys[2]) if segment_state == "damaged" else cluster.store.delete_object(keys[2])
-    assert_primary_refuses_to_start(cluster, keys[2])
+    assert "run fstore repair" in assert_primary_refuses_to_start(cluster, keys[2])
     assert f"loss: any write after position {positions[1]}," in repair_database(cluster, loses_data=True)
     primary = cluster.start_primary(checkpoint_interval="100ms")
     assert read_tables(primary.connect()) == make_tables(2)

@@ -43,8 +43,8 @@ def list_database_objects(cluster: Cluster) -> dict[str, int]:
     }
 
 
-def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fstore repair") -> None:
-    """The node must name the remedy, and delete nothing but the objects of its store check."""
+def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fstore repair") -> str:
+    """The node must name the remedy, and delete nothing but the objects of its store check. Returns its log."""
     keys = list_database_objects(cluster).keys()
     node = cluster.spawn_node("primary")
     wait_until(lambda: expected_text in node.read_log() or "primary of term" in node.read_log(), "the node decides")
@@ -52,6 +52,7 @@ def assert_primary_refuses_to_start(cluster: Cluster, expected_text: str = "fsto
     node.wait_for_exit()
     assert "primary of term" not in node.read_log()
     assert keys <= cluster.store.list_objects().keys()
+    return node.read_log()
 
 
 def repair_database(cluster: Cluster, loses_data: bool = False, **options: Any) -> str:

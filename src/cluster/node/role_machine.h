@@ -12,6 +12,9 @@
 
 namespace fstore {
 
+// How often a node checks on a switchover, during which clients wait.
+inline constexpr Duration kSwitchoverTickInterval = 5ms;
+
 // The comments name each state's step. Leaving a state cancels its step.
 enum class RoleState : uint8_t {
   kStarting,    // Opens the database. The step succeeds if the node is to take over at once.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/node/node_options.h"
+#include "cluster/node/role_machine.h"
+#include "cluster/primary/takeover_trial.h"
+#include "cluster/replication/log_subscriber.h"
+#include "storage/metadata/store_checker.h"
+
+namespace fstore {
+
+// The steps that precede the claim of a term. See RoleState. Used on the control executor.
+class Candidate {
+ public:
+  Candidate(const NodeOptions& options, const NodeEnvironment& environment, const Replica& replica, Log& log,
+            uint64_t random_seed);
+
+  Task<Status> open_database_and_check_vacancy(uint64_t new_database_id);
+  Task<Status> compare_with_primary(StalledWork work, uint32_t serial);
+  // A silent primary with at least `min_vetoing_reachability` gets the time to veto the takeover.
+  Task<Status> prepare_takeover(TakeoverReason reason, bool is_following, Reachability min_vetoing_reachability);
+  Task<Status> wait_for_suspension(LogSubscriber& subscriber);
+
+  // Why the store cannot hold a database, if its check has shown that.
+  [[nodiscard]] const std::optional<Error>& get_store_violation() const { return store_checker_.get_violation(); }
+  // From wait_for_suspension(), if it has run since the last prepare_takeover().
+  [[nodiscard]] const std::optional<ReportedLogEnd>& get_reported_end() const { return reported_end_; }
+
+ private:
+  [[nodiscard]] bool is_fresh() const;
+  Future<Status> start_catalog_check();
+  Task<> check_catalog(Promise<Status> promise);
+
+  const NodeOptions& options_;
+  const NodeEnvironment& environment_;
+  Replica replica_;
+  Log& log_;
+  StoreChecker store_checker_;
+  TimePoint catalog_check_time_ = kDistantPast;  // When the last one that has not failed started.
+  std::optional<ReportedLogEnd> reported_end_;
+  TaskGroup tasks_;
+  TaskGroup checkpoint_tasks_;
+};
+
+}  // namespace fstore
