@@ -36,7 +36,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "sealing": [
         Edit(
             "cluster/store_log/store_log.cc",
-            "if (replica_.engine.get_snapshot()->point.next_slot.sequence > slot.sequence) continue;",
+            "if (tailer_.get_stored_end().sequence > slot.sequence) continue;",
             "if (claim.term > 0) co_return LogEnd{end.time, end.position, {claim.term, slot.sequence}};",
         )
     ],
