@@ -12,7 +12,6 @@ from bench.machine import WAIT_TIMEOUT_S, MeasurementError, Server, run_command
 from bench.settings import Metrics, Options
 from harness.client import Client
 from harness.cluster import Cluster, Node, format_options
-from harness.log_node import spawn_log_node
 from harness.ports import LOOPBACK, format_address, is_listening
 from harness.process import Process, build_environment
 from harness.router import spawn_router
@@ -103,9 +102,9 @@ class MeasuredCluster(Cluster):
         self.start_delay_proxy(node.port, proxy_port)
         return node
 
-    def start_log_node(self, data_directory: Path) -> Node:
+    def start_log_member(self, data_directory: Path) -> Node:
         options = self._log_node_options | {"data_dir": data_directory, "zone": data_directory.name}
-        node = spawn_log_node(self, **options)
+        node = self.spawn_log_node(busy_poll=False, **options)
         wait_until(lambda: is_listening(node.port), f"{node} listens")
         self._log_node_addresses[node] = format_address(self.start_delay_proxy(node.port))
         return node

@@ -220,7 +220,7 @@ class Fstore(System):
         directory = self.directory / f"log-node-{next(self._log_numbers)}"
         self.cluster.add_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
         with use_cpus(self.settings.cpus.others):
-            return self.cluster.start_log_node(directory)
+            return self.cluster.start_log_member(directory)
 
     def prepare_stop(self) -> None:
         """The disks of the log nodes do not outlast the servers."""

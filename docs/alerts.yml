@@ -33,7 +33,7 @@ groups:
       # The excluded problems have their own rules below.
       - alert: FstoreNodeProblem
         expr: >
-          fstore_problem{name!~"stale|store_failing|writes_failing|reads_.*|.*_behind|file_invalid"} == 1
+          fstore_problem{name!~"stale|store_failing|writes_failing|writes_unstored|log_nodes_failing|reads_.*|.*_behind|file_invalid"} == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -170,3 +170,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The sync p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}. Check its disk."
+
+      - alert: FstoreLogNodesMissing
+        expr: fstore_log_members_working < 3 and fstore_primary == 1 and fstore_log_nodes_configured > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} log nodes take the writes of {{ $labels.instance }}. fstore log names the others."
+
+      - alert: FstoreWritesUnstored
+        expr: fstore_log_unstored_age_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "The last {{ $value | humanizeDuration }} of writes are only on the log nodes. Check the store."
+
+      - alert: FstoreNoPromotableFollower
+        expr: sum by (job) (fstore_promotable) < 2 and max by (job) (fstore_log_nodes_configured) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has log nodes, so fresh reads stop with its primary. Add a --promotable follower."

@@ -15,6 +15,7 @@
 #include "admin/cli/help.h"
 #include "admin/cli/history_command.h"
 #include "admin/cli/inspect_command.h"
+#include "admin/cli/log_command.h"
 #include "admin/cli/log_node_command.h"
 #include "admin/cli/logging_options.h"
 #include "admin/cli/node_command.h"
@@ -80,6 +81,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);
+  add_log_command(app, exit_code);
   add_inspect_command(app, exit_code);
   add_repair_command(app, exit_code);
   add_upgrade_command(app, exit_code);

@@ -20,6 +20,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
     parser.addoption("--long", action="store_true", help="run the fault scenarios longer and under more load")
     parser.addoption("--history", action="store_true", help="run only the fault scenarios and audits, with a history")
+    parser.addoption("--log-nodes", action="store_true", help="commit the writes of each cluster on three log nodes")
     parser.addoption("--seed", type=int, default=1, help="the seed of the audit's requests and faults")
 
 
@@ -85,4 +86,5 @@ def _set_history_window(request: pytest.FixtureRequest, monkeypatch: pytest.Monk
 def cluster(binary: Path, tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Cluster]:
     """An empty cluster of this test alone."""
     with closing(Cluster(binary, tmp_path, pytestconfig.getoption("--store"))) as empty_cluster:
+        empty_cluster.uses_log_nodes = pytestconfig.getoption("--log-nodes")
         yield empty_cluster

@@ -29,6 +29,7 @@ PAGES = {
     "docs/import-export.md": [START_CLUSTER],
     "docs/inspect.md": [START_CLUSTER],
     "docs/installation.md": [],
+    "docs/log-nodes.md": [START_CLUSTER],
     "docs/monitoring.md": [START_CLUSTER],
     "docs/router.md": [],
     "docs/security.md": [],

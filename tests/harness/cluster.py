@@ -1,4 +1,5 @@
 import shutil
+import subprocess
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -6,7 +7,7 @@ from typing import Any, TypeVar
 
 from harness.client import Client
 from harness.ports import format_address, reserve_ports
-from harness.process import SANITIZER_REPORT, Process
+from harness.process import SANITIZER_REPORT, Process, run_program
 from harness.proxy import Proxy
 from harness.store import MinioStore, PageStore, SeaweedStore, Store, format_store_url
 from harness.waiting import wait_until
@@ -80,6 +81,8 @@ class Cluster:
         self.binary = binary
         self.directory = directory
         self.nodes: list[Node] = []
+        self.log_nodes: list[Node] = []
+        self.uses_log_nodes = False  # The first start_primary() then makes writes commit on three log nodes.
         self.default_node_options = DEFAULT_NODE_OPTIONS
         self.node_environment: dict[str, str] = {}
         self._store_kind = store_kind
@@ -147,12 +150,44 @@ class Cluster:
             self.start_store()
         node = self.spawn_node("primary", **options)
         node.wait_until_primary()
+        if self.uses_log_nodes and not self.log_nodes:
+            self.enable_log_nodes()
         return node
 
     def start_follower(self, **options: Any) -> Node:
         node = self.spawn_node("follower", **options)
         node.wait_until_serving()
         return node
+
+    def spawn_log_node(self, **options: object) -> Node:
+        """Starts `fstore log-node` in a zone of its own, without waiting for it. It is not one of `nodes`."""
+        port = self.reserve_ports()
+        name = f"log-node-{port}"
+        defaults = {"listen": format_address(port), "data_dir": self.directory / name, "zone": name, "busy_poll": "0s"}
+        arguments = [self.binary, "log-node", *format_options(defaults | options)]
+        self.log_nodes.append(self.own_process(Node(port, arguments, self.directory / f"{name}.log", self._resources)))
+        return self.log_nodes[-1]
+
+    def start_log_node(self, **options: object) -> Node:
+        node = self.spawn_log_node(**options)
+
+        def is_serving() -> bool:
+            node.assert_running()
+            return "serving disk" in node.read_log()
+
+        wait_until(is_serving, f"{node} serves")
+        return node
+
+    def run_log_command(self, **options: object) -> subprocess.CompletedProcess[str]:
+        """Runs `fstore log`."""
+        return run_program(self.binary, "log", *format_options({"store": format_store_url(self.store_port)} | options))
+
+    def enable_log_nodes(self, log_node_options: Mapping[str, object] = {}, **client_options: object) -> list[Node]:
+        """Starts three log nodes, and returns once writes commit on them."""
+        nodes = [self.start_log_node(**log_node_options) for _ in range(3)]
+        result = self.run_log_command(nodes=",".join(node.address for node in nodes), **client_options)
+        assert result.returncode == 0, result.stderr
+        return nodes
 
     def list_log_paths(self) -> list[Path]:
         """Includes the logs that `fstore cluster` keeps in its data directory."""
@@ -164,6 +199,8 @@ class Cluster:
         finally:
             logs = {log_path: log_path.read_text(errors="replace") for log_path in self.list_log_paths()}
             shutil.rmtree(self.directory / "store", ignore_errors=True)
+            for path in self.directory.glob("**/fstore-log"):
+                path.unlink()
         for log_path, log in logs.items():
             if report := SANITIZER_REPORT.search(log):
                 raise AssertionError(f"sanitizer report in {log_path}:\n{log[report.start() :][:12000]}")

@@ -1,4 +1,4 @@
-"""`fstore log-node`, and a client of its messages that shares no code with the server."""
+"""A client of the messages of `fstore log-node` that shares no code with the server."""
 
 import io
 import struct
@@ -6,9 +6,8 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from harness.client import Client
-from harness.cluster import Cluster, Node, format_options
+from harness.cluster import Node
 from harness.envelope import append_checksum
-from harness.ports import format_address
 from harness.waiting import wait_until
 
 
@@ -82,14 +81,6 @@ class GenerationClient:
     def append_batch(self, index: int, batch: bytes) -> None:
         self.send_batch(index, batch)
         assert self.receive_state().end_index == index + 1
-
-
-def spawn_log_node(cluster: Cluster, **options: object) -> Node:
-    """Starts `fstore log-node` without waiting for it. It is not one of `cluster.nodes`."""
-    port = cluster.reserve_ports()
-    defaults = {"listen": format_address(port), "data_dir": cluster.directory / f"log-node-{port}"}
-    arguments = [cluster.binary, "log-node", *format_options(defaults | options)]
-    return cluster.own_process(Node(port, arguments, cluster.directory / f"log-node-{port}.log", cluster._resources))
 
 
 def wait_for_log_node(node: Node) -> Node:

@@ -16,19 +16,19 @@ MEMBER_NAMES = ["page-store", "primary", "follower-0", "follower-1", "router"]
 
 
 class ClusterCommand:
-    def __init__(self, cluster):
+    def __init__(self, cluster, log_node_count=0):
         self.cluster = cluster
         self.directory = cluster.directory / "store"
-        base_port = cluster.reserve_ports(len(MEMBER_NAMES))
-        self.ports = range(base_port, base_port + len(MEMBER_NAMES))
+        base_port = cluster.reserve_ports(len(MEMBER_NAMES) + log_node_count)
+        self.ports = range(base_port, base_port + len(MEMBER_NAMES) + log_node_count)
         options = {"data_dir": self.directory, "followers": FOLLOWER_COUNT, "base_port": base_port}
         self.arguments = [cluster.binary, "cluster", *format_options(options), "--router-port", self.ports[-1]]
 
-    def start(self):
+    def start(self, *options):
         """Returns the process and the fields of its `ready` line."""
         log_path = self.cluster.directory / "cluster.log"
         log_path.unlink(missing_ok=True)
-        process = self.cluster.own_process(Process(self.arguments, log_path))
+        process = self.cluster.own_process(Process([*self.arguments, *options], log_path))
 
         def find_ready_line():
             process.assert_running()
@@ -118,3 +118,32 @@ def test_data_directory_in_use(cluster, command):
     assert result.returncode != 0
     assert "in use by another cluster" in result.stderr
     assert all((command.directory / f"{name}.pid").exists() for name in MEMBER_NAMES)
+
+
+@pytest.mark.sanitizer
+def test_log_nodes_keep_writes_through_a_crash_and_can_be_left_out(cluster):
+    command = ClusterCommand(cluster, log_node_count=3)
+    process, fields = command.start("--log-nodes", 3)
+    result = run_program(cluster.binary, "log", "--store", fields["store"])
+    assert result.stdout.startswith("writes commit on the log nodes")
+    assert result.returncode == 0, result.stdout
+    with Client(command.ports[-1]) as writer:
+        writer.write("TABLE.CREATE", "first")
+        os.kill(int((command.directory / "page-store.pid").read_text()), signal.SIGKILL)
+        writer.write("TABLE.CREATE", "second")
+    for name in ["follower-0", "primary"]:
+        os.kill(int((command.directory / f"{name}.pid").read_text()), signal.SIGKILL)
+    process.kill()
+    command.wait_until_stopped()
+
+    result = run_program(*command.arguments)
+    assert result.returncode == 1
+    assert "with the same --base-port, --followers and --log-nodes" in result.stderr
+    process, _ = command.start("--log-nodes", 3)
+    assert process.stop() == 0
+
+    command.start()
+    assert run_program(cluster.binary, "log", "--store", fields["store"]).stdout == "writes commit in the store\n"
+    assert not list(command.directory.glob("*/fstore-log"))
+    with Client(command.ports[-1]) as reader:
+        assert reader.read_latest("TABLE.LIST") == [b"first", b"second"]

@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from harness.client import get_error_code
-from harness.log_node import GenerationClient, MessageType, spawn_log_node, wait_for_log_node
+from harness.log_node import GenerationClient, MessageType, wait_for_log_node
 from harness.ports import format_address
 from harness.process import run_program
 from harness.security import SecureCluster, wait_for_log
@@ -17,7 +17,7 @@ from harness.waiting import wait_until
 
 @pytest.mark.sanitizer
 def test_acknowledged_batches_survive_a_kill_and_are_erased_by_a_trim(cluster, tmp_path):
-    node = wait_for_log_node(spawn_log_node(cluster, data_dir=tmp_path / "new" / "log"))
+    node = cluster.start_log_node(data_dir=tmp_path / "new" / "log")
     generator = random.Random(1)
     batches = [b"secret" + generator.randbytes(size) for size in (0, 100, 4096, 20 << 20, 5000)]
     generation = GenerationClient(node.connect())
@@ -40,7 +40,7 @@ def test_acknowledged_batches_survive_a_kill_and_are_erased_by_a_trim(cluster, t
 
 def test_full_file_system_delays_a_batch_and_is_reported(cluster):
     address = format_address(cluster.reserve_ports())
-    node = wait_for_log_node(spawn_log_node(cluster, metrics_listen=address))
+    node = cluster.start_log_node(metrics_listen=address)
     limits = resource.prlimit(node.popen.pid, resource.RLIMIT_FSIZE, (20 << 20, resource.RLIM_INFINITY))
     generation = GenerationClient(node.connect())
     generation.create_generation()
@@ -61,7 +61,7 @@ def test_full_file_system_delays_a_batch_and_is_reported(cluster):
 def test_requests_need_tls_and_the_right_to_replicate(cluster):
     with closing(SecureCluster(cluster)) as secure:
         path, key_path = secure.certificate
-        node = spawn_log_node(cluster, users_file=secure.users_path, tls_cert=path, tls_key=key_path)
+        node = cluster.spawn_log_node(users_file=secure.users_path, tls_cert=path, tls_key=key_path)
         wait_for_log(node, "serving disk")
         assert get_error_code(secure.connect(node.port).call("REPLICATE")) == "NOAUTH"
         assert get_error_code(secure.connect(node.port).call("AUTH", "node", "wrong")) == "WRONGPASS"
@@ -81,14 +81,14 @@ def test_requests_need_tls_and_the_right_to_replicate(cluster):
 
 
 def test_directory_has_one_owner(cluster, tmp_path):
-    wait_for_log_node(spawn_log_node(cluster, data_dir=tmp_path / "log"))
-    second = spawn_log_node(cluster, data_dir=tmp_path / "log")
+    cluster.start_log_node(data_dir=tmp_path / "log")
+    second = cluster.spawn_log_node(data_dir=tmp_path / "log")
     assert second.wait_for_exit() == 1
     assert "another log node uses" in second.read_log()
 
 
 def test_client_commands_name_the_mistake(cluster):
-    node = wait_for_log_node(spawn_log_node(cluster))
+    node = cluster.start_log_node()
     assert "this is a log node" in node.connect().call("ROW.GET", "orders", "1").text
 
 

@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness.client import LATEST
-from harness.log_node import spawn_log_node, wait_for_log_node
 from harness.ports import LOOPBACK, format_address
 from harness.process import run_program
 from harness.requirements import require_program
@@ -312,7 +311,7 @@ def test_alert_rules_and_manual_name_served_metrics(cluster):
     require_program("promtool")
     _, endpoint = start_monitored_primary(cluster)
     log_node_endpoint = Endpoint(cluster)
-    wait_for_log_node(spawn_log_node(cluster, metrics_listen=log_node_endpoint.address))
+    cluster.start_log_node(metrics_listen=log_node_endpoint.address)
     text = "\n".join(source.send_request("/metrics")[1] for source in (endpoint, log_node_endpoint))
     result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
     assert result.returncode == 0, result.stderr
@@ -331,6 +330,11 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_ready": "1+0",
         'fstore_problem{name="disk_failing"}': "0+0",
         "fstore_staleness_seconds": "0.1+0",
+        "fstore_promotable": "1+0",
+        'fstore_promotable{node="follower"}': "1+0",
+        "fstore_log_nodes_configured": "3+0",
+        "fstore_log_members_working": "3+0",
+        "fstore_log_unstored_age_seconds": "0.2+0",
         "fstore_log_node_used_bytes": "100+0",
         "fstore_log_node_capacity_bytes": "1000+0",
         'fstore_log_node_sync_duration_seconds_bucket{le="0.001"}': "0+1000",
@@ -386,6 +390,9 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "FstoreDiskCacheErrors": {"fstore_disk_cache_errors_total": "0+1"},
         "FstoreMemoryOverLimit": {"fstore_process_rss_bytes": "2000000000+0"},
         "FstoreClientsRejected": {"fstore_clients_evicted_total": "0+1"},
+        "FstoreLogNodesMissing": {"fstore_log_members_working": "2+0"},
+        "FstoreWritesUnstored": {"fstore_log_unstored_age_seconds": "60+0"},
+        "FstoreNoPromotableFollower": {'fstore_promotable{node="follower"}': "0+0"},
         "FstoreLogNodeFilling": {"fstore_log_node_used_bytes": "600+0"},
         "FstoreLogNodeSlow": {'fstore_log_node_sync_duration_seconds_bucket{le="0.001"}': "0+0"},
     }

@@ -23,8 +23,12 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
       ->type_name("DIR");
   command.add_option("--followers", options->follower_count, "Number of followers")->check(CLI::Range(0, 256));
   command
+      .add_option("--log-nodes", options->log_node_count,
+                  "Commit writes on this many log nodes, 3 or more, and make the first follower promotable")
+      ->check(CLI::IsMember({0}) | CLI::Range(3, 16));
+  command
       .add_option("--base-port", options->base_port,
-                  "Port of the page store; the primary and the followers use the next ones")
+                  "Port of the page store; the primary, the followers and the log nodes use the next ones")
       ->check(CLI::Range(1, 65535));
   command.add_option("--router-port", options->router_port, "Port of the router, or 0 for none")
       ->default_str("7399, or a free port with another --base-port");

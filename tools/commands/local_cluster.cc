@@ -15,9 +15,11 @@
 #include <limits>
 #include <optional>
 
+#include "admin/cli/log_settings.h"
 #include "admin/cli/resource_limits.h"
 #include "admin/cli/security_options.h"
 #include "admin/cli/units.h"
+#include "admin/inspect/stored_database.h"
 #include "runtime/base/address.h"
 #include "runtime/base/bytes.h"
 #include "runtime/client/blocking_client.h"
@@ -29,8 +31,9 @@ namespace {
 constexpr Duration kStartupPollInterval = 20ms;
 constexpr Duration kStopTimeout = 15s;
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kLogSwitchTimeout = 30s;
 
-enum class Role : uint8_t { kPageStore, kPrimary, kFollower, kRouter };
+enum class Role : uint8_t { kPageStore, kLogNode, kPrimary, kFollower, kRouter };
 
 struct Member {
   Role role;
@@ -70,6 +73,7 @@ Result<bool> is_serving(const Member& member, const client::Connector& connector
     return make_error(info.error().code, "{} at {}; check --user, --password-file, --tls-cert and --tls-ca",
                       member.name, info.error().message);
   }
+  if (member.role == Role::kLogNode) return info.has_value();
   return info && (*info)["state"] == "serving" && (member.role != Role::kPrimary || (*info)["role"] == "primary");
 }
 
@@ -125,6 +129,7 @@ class LocalCluster {
              {"primary", "--checkpoint-interval", format_duration(options.checkpoint_interval)});
     for (size_t index = 0; index < options.follower_count; ++index) {
       std::vector<std::string> arguments{"follower"};
+      if (index == 0 && options.log_node_count > 0) arguments.emplace_back("--promotable");
       if (!options.reader_cpus.empty()) {
         CpuList cpus(options.thread_count);
         size_t cpu_index = index * cpus.size();
@@ -133,6 +138,7 @@ class LocalCluster {
       }
       add_node(Role::kFollower, fmt::format("follower-{}", index), std::move(arguments));
     }
+    for (size_t index = 0; index < options.log_node_count; ++index) add_log_node(index);
     add_router();
 
     sigemptyset(&signals_);
@@ -151,17 +157,21 @@ class LocalCluster {
       }
     }
     const TimePoint deadline = BootClock::now() + options_.startup_timeout;
-    for (const Role role : {Role::kPageStore, Role::kPrimary, Role::kFollower, Role::kRouter}) {
+    for (const Role role : {Role::kPageStore, Role::kLogNode, Role::kPrimary, Role::kFollower, Role::kRouter}) {
       FSTORE_RETURN_IF_ERROR(start_members(role, *connector, deadline));
       if (is_stop_requested_) return {};
+      // An earlier run may have had log nodes.
+      if (options_.log_node_count == 0 && !std::filesystem::exists(get_log_directory(0))) continue;
+      if (role == Role::kPageStore) FSTORE_RETURN_IF_ERROR(check_log_node_addresses());
+      if (role == Role::kPrimary) FSTORE_RETURN_IF_ERROR(configure_log(*connector));
     }
     print_ready_line();
     return supervise_members();
   }
 
-  // The page store stops last, so that the primary can commit its pending writes.
+  // The log nodes and the page store stop last, so that the primary can commit its pending writes.
   void stop() {
-    for (const Role role : {Role::kRouter, Role::kFollower, Role::kPrimary, Role::kPageStore}) {
+    for (const Role role : {Role::kRouter, Role::kFollower, Role::kPrimary, Role::kLogNode, Role::kPageStore}) {
       const TimePoint deadline = BootClock::now() + kStopTimeout;
       for (const Member& member : members_) {
         if (member.role == role && member.process) member.process->request_stop();
@@ -175,11 +185,64 @@ class LocalCluster {
   }
 
  private:
+  [[nodiscard]] std::vector<std::string> list_addresses(Role role) const {
+    std::vector<std::string> addresses;
+    for (const Member& member : members_) {
+      if (member.role == role) addresses.push_back(member.address);
+    }
+    return addresses;
+  }
+
+  [[nodiscard]] std::filesystem::path get_log_directory(size_t index) const {
+    return options_.data_directory / fmt::format("log-node-{}", index);
+  }
+
+  // The zones only satisfy the check of failure domains.
+  void add_log_node(size_t index) {
+    std::vector<std::string> arguments{"log-node", "--data-dir", get_log_directory(index), "--zone",
+                                       fmt::format("local-{}", index)};
+    SecurityOptions security = options_.security;
+    security.replication = {};
+    append_security_arguments(security, arguments);
+    add_member(Role::kLogNode, get_log_directory(index).filename(), std::move(arguments));
+  }
+
+  // After a crash, the last writes can be read only at the addresses in the root.
+  [[nodiscard]] Status check_log_node_addresses() const {
+    TaskRunner runner("log-check");
+    const Result<std::unique_ptr<ObjectStore>> store = open_s3_store({.url = store_url_});
+    FSTORE_RETURN_IF_ERROR(store);
+    const Result<Root> root = runner.run_task(inspect::read_root(**store));
+    if (!root || !root->has_open_generation((*store)->get_location()) || root->generation.is_loss_accepted) return {};
+    if (root->log_nodes.addresses == list_addresses(Role::kLogNode)) return {};
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the last run was not stopped cleanly, and its last writes are on the log nodes {}; run it once "
+                      "more with the same --base-port, --followers and --log-nodes",
+                      fmt::join(root->generation.members, ", "));
+  }
+
+  // Earlier addresses led to the same directories, which the primary now erases or which are no longer needed.
+  [[nodiscard]] Status configure_log(const client::Connector& connector) const {
+    const auto settings = LogSettings::open({.url = store_url_}, connector, kLogSwitchTimeout);
+    FSTORE_RETURN_IF_ERROR(settings);
+    const Result<std::vector<std::string>> former_addresses =
+        (*settings)->set_log_nodes(list_addresses(Role::kLogNode));
+    FSTORE_RETURN_IF_ERROR(former_addresses);
+    std::error_code error;
+    for (size_t index = options_.log_node_count; std::filesystem::exists(get_log_directory(index)) && !error; ++index) {
+      std::filesystem::remove_all(get_log_directory(index), error);
+    }
+    if (error)
+      return make_error(ErrorCode::kUnavailable, "cannot remove an unused log node's directory: {}", error.message());
+    return former_addresses->empty() ? Status() : (*settings)->forget_log_nodes(*former_addresses);
+  }
+
   void add_router() {
     const size_t port = options_.router_port ? *options_.router_port : choose_router_port(options_.base_port);
     if (port == 0) return;
     std::vector<std::string> arguments{"router", "--threads", std::to_string(options_.thread_count), "--nodes"};
-    for (const Member& node : std::span(members_).subspan(1)) arguments.push_back(node.address);
+    for (const Member& node : std::span(members_).subspan(1, 1 + options_.follower_count))
+      arguments.push_back(node.address);
     SecurityOptions security = options_.security;
     security.users_path.clear();
     append_security_arguments(security, arguments);
@@ -236,11 +299,8 @@ class LocalCluster {
   }
 
   void print_ready_line() const {
-    std::vector<std::string_view> followers;
-    for (const Member& member : members_) {
-      if (member.role == Role::kFollower) followers.emplace_back(member.address);
-    }
-    fmt::print("ready store={} primary={} followers={}\n", store_url_, members_[1].address, fmt::join(followers, ","));
+    fmt::print("ready store={} primary={} followers={}\n", store_url_, members_[1].address,
+               fmt::join(list_addresses(Role::kFollower), ","));
     if (members_.back().role == Role::kRouter) fmt::print("router={}\n", members_.back().address);
     (void)std::fflush(stdout);
   }
@@ -270,7 +330,7 @@ class LocalCluster {
 
   const LocalClusterOptions& options_;
   std::string store_url_;
-  std::vector<Member> members_;  // The page store, the primary, the followers, the router.
+  std::vector<Member> members_;  // The page store, the primary, the followers, the log nodes, the router.
   sigset_t signals_{};
   bool is_stop_requested_ = false;
 };
@@ -282,7 +342,7 @@ size_t compute_default_memory_cache(size_t machine_memory_bytes, size_t node_cou
 }
 
 Status run_local_cluster(const LocalClusterOptions& options) {
-  if (options.base_port + 1 + options.follower_count > std::numeric_limits<uint16_t>::max()) {
+  if (options.base_port + 1 + options.follower_count + options.log_node_count > std::numeric_limits<uint16_t>::max()) {
     return make_error(ErrorCode::kInvalidArgument, "--base-port {} with --followers {} needs a port above 65535",
                       options.base_port, options.follower_count);
   }

@@ -16,6 +16,7 @@ namespace fstore {
 struct LocalClusterOptions {
   std::filesystem::path data_directory;
   size_t follower_count = 8;
+  size_t log_node_count = 0;
   uint16_t base_port = 7400;
   std::optional<uint16_t> router_port;  // 0 for no router.
   std::string latency_profile = "page-server";
@@ -32,9 +33,9 @@ struct LocalClusterOptions {
 // Returns each node's cache size such that the caches together take half of `machine_memory_bytes`, up to 4 GiB each.
 size_t compute_default_memory_cache(size_t machine_memory_bytes, size_t node_count);
 
-// Runs this program as a page store, a primary, followers and a router, prints a `ready` line once all serve, and stops
-// them on SIGINT, SIGTERM or SIGHUP. Fails if a child ends during startup, or when none is left. The process must have
-// one thread.
+// Runs this program as a page store, log nodes, a primary, followers and a router, prints a `ready` line once all
+// serve, and stops them on SIGINT, SIGTERM or SIGHUP. Fails if a child ends during startup, or when none is left. The
+// process must have one thread at the call.
 Status run_local_cluster(const LocalClusterOptions& options);
 
 }  // namespace fstore

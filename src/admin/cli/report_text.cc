@@ -41,4 +41,23 @@ std::string format_report_table(const boost::json::array& rows, std::initializer
   return text;
 }
 
+std::string format_log_nodes(const boost::json::object& log) {
+  const boost::json::array& rows = log.at("nodes").get_array();
+  if (rows.empty()) return "";
+  return "\n" + format_report_table(rows, {{"LOG-NODE", "address"},
+                                           {"ROLE", "role"},
+                                           {"STATE", "state"},
+                                           {"ZONE", "zone"},
+                                           {"VERSION", "version"},
+                                           {"SYNC", "sync_p99_us"},
+                                           {"USED", "used_bytes"},
+                                           {"CAPACITY", "capacity_bytes"}});
+}
+
+std::string format_problems(const boost::json::array& problems) {
+  std::string text = problems.empty() ? "" : "\n";
+  for (const boost::json::value& problem : problems) text += fmt::format("problem: {}\n", problem.get_string().c_str());
+  return text;
+}
+
 }  // namespace fstore

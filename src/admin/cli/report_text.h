@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <boost/json/object.hpp>
 #include <initializer_list>
 #include <string>
 #include <string_view>
@@ -21,5 +22,9 @@ std::string format_report_value(std::string_view key, const boost::json::value& 
 
 // Returns a header line and one aligned line for each object of `rows`.
 std::string format_report_table(const boost::json::array& rows, std::initializer_list<ReportColumn> columns);
+
+// These two return an empty line and their text, or nothing if they have none.
+std::string format_log_nodes(const boost::json::object& log);
+std::string format_problems(const boost::json::array& problems);
 
 }  // namespace fstore

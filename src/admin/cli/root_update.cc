@@ -56,7 +56,8 @@ Task<Status> update_and_back_up_root(ObjectStore& store, RootTracker& roots, Err
     const Root root = co_await back_up_and_read_root(store, roots, errors, updated);
     // Otherwise a repair, which raises the term, may have preceded the backup.
     if (root.term == updated.term ||
-        (root.stored_format == updated.stored_format && root.history_window_ms == updated.history_window_ms)) {
+        (root.stored_format == updated.stored_format && root.history_window_ms == updated.history_window_ms &&
+         root.log_nodes == updated.log_nodes)) {
       co_return Status();
     }
   }

@@ -64,6 +64,7 @@ std::string format_status(const boost::json::object& report) {
                       {"AS-PEER", "as_peer_p99_us"},
                       {"STORE-GET", "store_get_p99_us"},
                       {"STORE-PUT", "store_put_p99_us"}});
+  text += format_log_nodes(report.at("log").get_object());
   add_table("zones", {{"ZONE", "zone"},
                       {"DISKS", "disk_count"},
                       {"CONNECTED", "connected_disk_count"},
@@ -76,10 +77,7 @@ std::string format_status(const boost::json::object& report) {
                         {"BYTES/S", "bytes_per_second"},
                         {"MISSES/S", "misses_per_second"},
                         {"REFUSED/S", "refusals_per_second"}});
-  const boost::json::array& problems = report.at("problems").get_array();
-  if (!problems.empty()) text += "\n";
-  for (const boost::json::value& problem : problems) text += fmt::format("problem: {}\n", problem.get_string().c_str());
-  return text;
+  return text + format_problems(report.at("problems").get_array());
 }
 
 int get_exit_code(const boost::json::object& report) {

@@ -1,1 +1,1 @@
-fstore_add_library(admin_client fstore_client fstore_metadata)
+fstore_add_library(admin_client fstore_client fstore_metadata fstore_quorum_protocol)

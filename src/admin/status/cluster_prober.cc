@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 
 #include <charconv>
-#include <future>
 
 #include "admin/inspect/stored_database.h"
 #include "storage/metadata/stored_nodes.h"
@@ -88,10 +87,45 @@ std::map<std::string, FollowerSample> NodeSample::get_followers() const {
   return followers;
 }
 
-ClusterSample ClusterProber::take_sample() {
+const NodeSample* ClusterSample::find_primary() const {
+  const auto entry = root ? nodes.find(root->primary_address) : nodes.end();
+  if (entry == nodes.end() || entry->second.get_text("role") != "primary") return nullptr;
+  return has_database_id(entry->second, *root) ? &entry->second : nullptr;
+}
+
+ClusterSample ClusterProber::read_root() {
   ClusterSample sample{runner_.run_task(inspect::read_root(store_))};
+  if (!sample.root) return sample;
   // The id that the nodes report.
-  if (sample.root) sample.root->database_id = sample.root->get_public_id(store_.get_location());
+  sample.root->database_id = sample.root->get_public_id(store_.get_location());
+  if (sample.root->is_duplicate_at(store_.get_location())) {
+    sample.root->log_nodes = {};
+    sample.root->generation = {};
+  }
+  return sample;
+}
+
+std::future<LogNodeInfos> ClusterProber::probe_log_nodes(const ClusterSample& sample) const {
+  std::vector<std::string> addresses;
+  if (sample.root) addresses = list_log_node_addresses(*sample.root, store_.get_location());
+  const std::launch policy = addresses.empty() ? std::launch::deferred : std::launch::async;
+  return std::async(policy, fetch_log_node_infos, std::move(addresses), timeout_, connector_);
+}
+
+ClusterSample ClusterProber::take_log_sample() {
+  ClusterSample sample = read_root();
+  std::future<LogNodeInfos> log_nodes = probe_log_nodes(sample);
+  if (sample.root && !sample.root->primary_address.empty()) {
+    sample.nodes.emplace(sample.root->primary_address, probe_node(sample.root->primary_address, sample.root));
+  }
+  discard_copies(sample.nodes);
+  sample.log_nodes = log_nodes.get();
+  return sample;
+}
+
+ClusterSample ClusterProber::take_sample() {
+  ClusterSample sample = read_root();
+  std::future<LogNodeInfos> log_nodes = probe_log_nodes(sample);
   std::set<std::string> addresses = fixed_addresses_;
   if (sample.root) addresses.insert(sample.root->primary_address);
   std::erase_if(last_answer_times_,
@@ -113,6 +147,7 @@ ClusterSample ClusterProber::take_sample() {
     if (is_of_original) last_answer_times_.erase(entry.first);
     return is_of_original;
   });
+  sample.log_nodes = log_nodes.get();
   return sample;
 }
 

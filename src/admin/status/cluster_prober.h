@@ -1,10 +1,12 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "admin/client/log_node_info.h"
 #include "admin/client/node_verifier.h"
 #include "storage/format/root.h"
 #include "storage/object_store/object_store.h"
@@ -34,6 +36,10 @@ struct ClusterSample {
   Result<Root> root;
   std::map<std::string, NodeSample> nodes;  // By address.
   Status node_list_status;                  // Of reading the object `nodes`.
+  LogNodeInfos log_nodes;                   // Those that the root names.
+
+  // The node that the root names, if it answers as the primary of this database.
+  [[nodiscard]] const NodeSample* find_primary() const;
 };
 
 // Finds the nodes of a cluster and reads their INFO: the primary through the root, the followers through the primary,
@@ -52,8 +58,13 @@ class ClusterProber {
         verifier_(runner, store, StoreAccess::kRead) {}
 
   ClusterSample take_sample();
+  // It has only the root, the primary and the log nodes.
+  ClusterSample take_log_sample();
 
  private:
+  // Returns a sample that has only the root, in which a duplicate has no log nodes.
+  ClusterSample read_root();
+  std::future<LogNodeInfos> probe_log_nodes(const ClusterSample& sample) const;
   // Those of the recent nodes that `sample` lacks.
   std::set<std::string> list_stored_addresses(ClusterSample& sample);
   // Also probes the nodes that these name.

@@ -2,29 +2,15 @@
 
 #include <boost/json/array.hpp>
 
+#include "admin/status/log_report.h"
+#include "admin/status/report_values.h"
 #include "admin/status/tenant_report.h"
-#include "runtime/metrics/duration_histogram.h"
-#include "runtime/metrics/logging.h"
 #include "storage/metadata/format_upgrade.h"
 
 namespace fstore::monitoring {
 namespace {
 
 namespace json = boost::json;
-
-template <typename T>
-json::value to_json(const std::optional<T>& value) {
-  if constexpr (std::is_same_v<T, std::string>) {
-    return value ? json::value(escape_unprintable(*value)) : nullptr;
-  } else {
-    return value ? json::value(*value) : nullptr;
-  }
-}
-
-HistogramCounts subtract_histograms(std::string_view current_text, std::string_view previous_text) {
-  const HistogramCounts previous = parse_histogram(previous_text).value_or(HistogramCounts());
-  return parse_histogram(current_text).value_or(HistogramCounts()).get_increase_since(previous);
-}
 
 std::string find_peer_histogram(const NodeSample& node, std::string_view address) {
   const std::string suffix = fmt::format(",address={}", address);
@@ -33,11 +19,6 @@ std::string find_peer_histogram(const NodeSample& node, std::string_view address
     if (field->ends_with(suffix)) return field->substr(0, field->size() - suffix.size());
   }
   return {};
-}
-
-json::value get_p99_us(const HistogramCounts& counts) {
-  const std::optional<Duration> bound = counts.get_percentile_bound(99);
-  return bound ? json::value(std::min(*bound, kBucketBounds.back()) / 1us) : nullptr;
 }
 
 // What a node did between two samples. Nothing is known of it if it missed one of them or has restarted.
@@ -162,6 +143,8 @@ class StatusBuilder {
       find_problems(address, node);
       if (!is_foreign(node)) members.push_back(&node);
     }
+    LogReport log = report_log(previous, sample_);
+    for (const std::string& problem : log.problems) add_problem("{}", problem);
     const char* health = problems_.empty() ? "healthy" : "degraded";
     if (!has_primary_) health = "no_primary";
     if (!sample_.root || is_denied) health = "unknown";
@@ -172,6 +155,7 @@ class StatusBuilder {
             {"primary_address", escape_unprintable(primary_address_)},
             {"checkpoint_id", sample_.root ? json::value(sample_.root->checkpoint.id) : nullptr},
             {"nodes", std::move(nodes)},
+            {"log", std::move(log.summary)},
             {"zones", describe_zones()},
             {"tenants", list_busiest_tenants(members)},
             {"problems", std::move(problems_)}};

@@ -176,6 +176,7 @@ NodeStatus Node::get_status() const {
       status.primary_error = primary_verifier_.get_last_error();
     }
     status.stored_format = root->stored_format;
+    status.is_promotable = options_.is_promotable();
     status.log.settings = root->log_nodes;
     status.log.generation = root->generation;
     status.log.stored_position = engine_.get_stored_position();

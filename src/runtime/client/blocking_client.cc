@@ -11,7 +11,8 @@ namespace {
 // Classifies an error reply. A retry does not help against kPermissionDenied.
 ErrorCode classify_refusal(Reply reply) {
   const std::string_view code = get_error_code(reply);
-  return code == "WRONGPASS" || code == "NOAUTH" ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable;
+  return code == "WRONGPASS" || code == "NOAUTH" || code == "NOPERM" ? ErrorCode::kPermissionDenied
+                                                                     : ErrorCode::kUnavailable;
 }
 
 }  // namespace

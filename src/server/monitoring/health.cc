@@ -4,6 +4,7 @@
 
 #include "runtime/metrics/rounded_text.h"
 #include "server/auth/node_security.h"
+#include "server/monitoring/log_info.h"
 
 namespace fstore {
 namespace {
@@ -245,6 +246,8 @@ constexpr auto kHealthChecks = std::to_array<HealthCheck>({
     {"primary_unreachable", "primary_reachable", kSettlingTime, check_primary_connection},
     {"adoption_behind", "adoption_caught_up", 0s, check_adoption},
     {"checkpoints_behind", "checkpoints_caught_up", 0s, check_checkpoints},
+    {"log_nodes_failing", "log_nodes_recovered", kSettlingTime, check_log_nodes},
+    {"writes_unstored", "writes_stored", 0s, check_unstored_writes},
     {"history_shortened", "history_complete", 0s, check_history},
     {"writes_failing", "writes_recovered", 0s, check_writes},
     {"reads_refused", "reads_accepted", 0s, check_refusals},

@@ -7,6 +7,7 @@
 #include "runtime/metrics/logging.h"
 #include "server/auth/node_security.h"
 #include "server/monitoring/health.h"
+#include "server/monitoring/log_info.h"
 #include "server/monitoring/section_builder.h"
 #include "server/resp/reply_writer.h"
 
@@ -481,6 +482,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_server(condition, context.info),
       describe_health(context.info),
       describe_replication(context.info),
+      describe_log(condition.status),
       describe_adoption(engine, condition),
       describe_checkpoints(engine.get_background_times().checkpoint.get_summary(), context.info),
       describe_clients(context),

@@ -110,6 +110,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kLink:  // Each stream needs a login of its own.
     case kSnapshotBegin:
     case kSnapshotEnd:
+    case kLogWait:
     case kMulti:
     case kExec:
     case kDiscard:

@@ -242,6 +242,8 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kSubscribe || command == CommandId::kUnsubscribe)
     return execute_subscriber_command(request);
   if (command == CommandId::kPurge) return start_operation(complete_purge(parse_purge_command(request.arguments)));
+  if (command == CommandId::kLogWait)
+    return start_operation(complete_log_wait(parse_log_wait_command(request.arguments)));
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
@@ -368,6 +370,13 @@ Task<> CommandExecutor::complete_diagnostic_command(Task<DiagnosticReply> comman
   const DiagnosticReply reply = co_await command;
   get_reply_buffer().append(reply.bytes);
   if (reply.closes_connection) final_state_ = SessionState::kClosed;
+}
+
+Task<> CommandExecutor::complete_log_wait(Result<LogWaitRequest> request) {
+  if (!request) co_return reject_request(request.error().message);
+  const Position position = co_await wait_for_stored_position(worker_.reads.engine, *request);
+  if (position >= request->position) co_return get_reply_writer().write_integer(position);
+  reject_request(fmt::format("the store has the log up to position {}, not {}", position, request->position), "BEHIND");
 }
 
 Task<> CommandExecutor::complete_promotion() {

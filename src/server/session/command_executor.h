@@ -5,6 +5,7 @@
 #include "server/auth/login.h"
 #include "server/session/connection_commands.h"
 #include "server/session/diagnostic_commands.h"
+#include "server/session/log_wait_command.h"
 #include "server/session/sentinel_reply.h"
 #include "server/session/sentinel_subscriber.h"
 #include "server/session/session_reader.h"
@@ -93,6 +94,7 @@ class CommandExecutor {
 
   Task<> complete_login(LoginRequest request);
   Task<> complete_diagnostic_command(Task<DiagnosticReply> command);
+  Task<> complete_log_wait(Result<LogWaitRequest> request);
   Task<> complete_promotion();
   Task<> complete_purge(Result<PurgeRequest> request);
   Task<> complete_challenge(Challenge challenge);

@@ -45,6 +45,7 @@ enum class CommandId : uint8_t {
   kQuit,
   kInfo,
   kSlowLog,
+  kLogWait,
   kPromote,
   kPurge,
   kReplicate,

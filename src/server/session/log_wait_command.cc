@@ -1,0 +1,34 @@
+#include "server/session/log_wait_command.h"
+
+#include "engine/core/engine.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+namespace {
+
+// The stored position advances only a few times a second.
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+Result<LogWaitRequest> parse_log_wait_command(Arguments arguments) {
+  if (arguments.size() != 2 && (arguments.size() != 4 || !is_keyword(arguments[2], "WAIT"))) {
+    return make_error(ErrorCode::kInvalidArgument, "syntax error: expected LOG.WAIT position [WAIT ms]");
+  }
+  const Result<uint64_t> position = parse_unsigned_integer("position", arguments[1]);
+  FSTORE_RETURN_IF_ERROR(position);
+  if (arguments.size() == 2) return LogWaitRequest{*position};
+  return parse_unsigned_integer("WAIT", arguments[3]).map([&](uint64_t timeout_ms) {
+    return LogWaitRequest{*position, std::chrono::milliseconds(std::min<uint64_t>(timeout_ms, kMaxWaitTimeout / 1ms))};
+  });
+}
+
+Task<Position> wait_for_stored_position(const Engine& engine, LogWaitRequest request) {
+  const TimePoint deadline = get_current_time() + request.timeout;
+  while (engine.get_stored_position() < request.position && get_current_time() < deadline) {
+    co_await sleep_until(std::min(deadline, get_current_time() + kPollInterval));
+  }
+  co_return engine.get_stored_position();
+}
+
+}  // namespace fstore
