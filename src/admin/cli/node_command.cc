@@ -25,6 +25,8 @@ namespace {
 
 constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
 constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
+// With log nodes, it holds more than a minute of 10,000 writes a second during an outage of the store.
+constexpr size_t kMaxOverlayLimitBytes = kGiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 64;
@@ -106,8 +108,8 @@ Status run_node(const NodeArguments& arguments) {
   if (arguments.is_cache_only) options.node.role = StartupRole::kCacheOnly;
   if (options.node.advertise_address.empty()) options.node.advertise_address = arguments.listen_address;
   // A follower's overlay can reach twice this limit, which is then half of its memory.
-  size_t& overlay_limit_bytes = options.node.primary.overlay_limit_bytes;
-  overlay_limit_bytes = std::clamp(options.node.memory_cache_bytes / 4, kMinOverlayLimitBytes, overlay_limit_bytes);
+  options.node.primary.overlay_limit_bytes =
+      std::clamp(options.node.memory_cache_bytes / 4, kMinOverlayLimitBytes, kMaxOverlayLimitBytes);
   if (!options.cache_directory.empty() && !arguments.has_disk_capacity) {
     options.node.disk_cache.capacity_bytes = compute_default_capacity(options.cache_directory);
   }
