@@ -222,6 +222,7 @@ MUTATIONS: dict[str, list[Edit]] = {
 LIVENESS_MUTATIONS = {"seal-implied-by-next-term", "outdated-root", "root-succession"}
 
 READS = "router/session/read_forwarder.cc"
+RETRIES = "router/session/retry_policy.cc"
 WRITES = "router/session/write_forwarder.cc"
 DISPATCHER = "router/session/command_dispatcher.cc"
 SESSION = "router/session/client_session.cc"
@@ -231,20 +232,19 @@ TRANSMITTED_CONDITION = "stays_open || (!is_logged_out && request.end_offset <= 
 # Each must fail a test of router_test.
 ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-after": [Edit(READS, "std::max(options.after.value_or(0), min_position)", "options.after.value_or(0)")],
-    "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
+    "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return take_number(text, '=');", "return {};")],
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
     "router-tenant-position": [Edit(READS, "positions.get_position(request.tenants)", "0")],
     "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
-    "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = checkpoint_id.value_or(checkpoint_id_);", "")],
-    "router-reply-order": [Edit(READS, "return *request.summary.position >= get_min_position(request) &&", "return")],
+    "router-reply-order": [Edit(READS, "return *request.position >= get_min_position(request) &&", "return")],
     "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request.options);", "")],
     "router-barrier-until-delivery": [
-        Edit(READS, "  attempt.wait_timeout =", "has_delivered_read_ = true; attempt.wait_timeout =")
+        Edit(READS, "  attempt.latency_class =", "has_delivered_read_ = true; attempt.latency_class =")
     ],
     "router-write-waits": [Edit(DISPATCHER, "type != type_", "type != type_ && type != RequestType::kWrite")],
     "router-read-waits": [Edit(DISPATCHER, "type != type_", "type != type_ && type != RequestType::kRead")],
     "router-later-writes-answered": [Edit(WRITES, "if (sent_count_ > 0) return;", "")],
-    "router-later-writes-refused": [Edit(WRITES, "request.summary.position || is_error(", "is_error(")],
+    "router-later-writes-refused": [Edit(WRITES, "request.position || is_error(", "is_error(")],
     "router-whole-transaction": [
         Edit(
             "router/session/open_transaction.cc",
@@ -267,11 +267,15 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     ],
     "router-staleness-deadline": [Edit(READS, " && context_.get_time() <= request.reply_deadline", "")],
     "router-staleness-in-socket": [
-        Edit("router/nodes/upstream.cc", "!was_held_back_ && pool_.get_time()", "was_held_back_ || pool_.get_time()")
+        Edit(
+            "router/nodes/upstream.cc",
+            "return !was_held_back_ && pool_.get_time()",
+            "return was_held_back_ || pool_.get_time()",
+        )
     ],
     "router-snapshot-hedging": [Edit(READS, "request.type != RequestType::kRead ||", "!is_read(request) ||")],
     "router-snapshot-connection": [
-        Edit(READS, "kSnapshotBegin) upstream.set_reusable(false);", "kSnapshotBegin) upstream.set_reusable(true);")
+        Edit(READS, "if (request.type == RequestType::kSnapshotBegin) upstream.prevent_reuse();", "")
     ],
     "router-snapshot-loss": [
         Edit(
@@ -280,22 +284,22 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
             "pinned_position_.reset();",
         )
     ],
-    "router-pool-per-user": [
-        Edit(POOL, "accounts_[{login_command, protocol}]", "accounts_[{login_command.substr(0, 1), protocol}]")
-    ],
-    # A password is accepted while another session or a pooled connection uses it.
+    "router-pool-per-user": [Edit(POOL, "try_emplace({user, password},", "try_emplace({{}, {}},")],
+    # A password is accepted while another session uses it.
     "router-login-verification": [
         Edit(
             DISPATCHER,
             "  if (is_error(request.reply)) {",
             "if (is_error(request.reply) &&\n"
-            "    session_.context.upstreams.get_account(request.bytes, client_.protocol).use_count() == 1) {",
+            "    session_.context.upstreams.get_account(*login->user, *login->password).use_count() == 2) {",
         )
     ],
-    "router-noauth": [Edit(READS, "return session_.is_rejection_outdated(upstream);", "return true;")],
-    "router-noperm": [Edit(READS, "&& !is_overloaded)", '&& !is_overloaded && !is_error(reply, "NOPERM"))')],
-    "router-tenant-limit": [Edit(READS, '"UNAVAILABLE tenant "', '"NONE"')],
-    "router-node-id": [Edit(POOL, "report->node_id != node.verified_id", "report->node_id == 0")],
+    "router-noauth": [Edit(READS, "upstream.has_login() && try_retry(", "try_retry(")],
+    "router-noperm": [
+        Edit(RETRIES, "kUnavailable)) return RetryCause::kFinal;", "kUnavailable)) return RetryCause::kOverloaded;")
+    ],
+    "router-tenant-limit": [Edit(RETRIES, "is_exceeded_limit(reason)", "reason.empty()")],
+    "router-node-id": [Edit("router/nodes/link.cc", "  FSTORE_CO_RETURN_IF_ERROR(reply);", "")],
     "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
     "router-database-id": [Edit(TRUST, "report.database_id != database_id_", "report.database_id.empty()")],
     "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
@@ -303,7 +307,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-oldest-reply": [
         Edit(SESSION, "is_next ? admits_next_reply : admits_later_replies", "admits_later_replies")
     ],
-    "router-budget": [Edit(READS, "repeat_budget.has_tokens(count)", "repeat_budget.has_tokens(count - 1e9)")],
+    "router-budget": [Edit(RETRIES, "state.is_isolated || state.has_budget", "true")],
 }
 
 

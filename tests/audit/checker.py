@@ -174,7 +174,7 @@ class Checker:
                 continue
             self._verdict.require_minimum("session_order", operation.position, position, operation)
             position = operation.position
-            if operation.checkpoint_id is not None:
+            if operation.checkpoint_id is not None and not self._is_routed(operation):
                 self._verdict.require_minimum("checkpoint_order", operation.checkpoint_id, checkpoint_id, operation)
                 checkpoint_id = operation.checkpoint_id
             if request.kind == "read" and not has_read and "AFTER" not in request.options:

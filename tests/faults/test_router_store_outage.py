@@ -39,7 +39,6 @@ def pause_store(cluster, writer, followers):
 
 @pytest.mark.page_store
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="a connection uses only the nodes that have adopted its checkpoint", strict=False)
 def test_cached_reads_are_served_if_the_outage_begins_between_two_adoptions(cluster):
     cluster.start_store("s3")
     primary = cluster.start_primary(memory_cache="6MiB")  # Too small to prewarm the whole database.

@@ -41,6 +41,7 @@ class Proxy:
         self._rejection_status: int | None = None
         self._bytes_per_second: dict[Direction, int] = {}
         self._link_idle_time = 0.0
+        self._delay_s = 0.0
         self._generation = 0
         self._refuses_new_connections = False
         self._is_closed = threading.Event()
@@ -70,6 +71,10 @@ class Proxy:
     def limit_requests(self, bytes_per_second: int) -> None:
         """Replaces a limit on the replies."""
         self._bytes_per_second = {Direction.REQUESTS: bytes_per_second}
+
+    def set_round_trip_time(self, round_trip_s: float) -> None:
+        """Delays all data by half of `round_trip_s`. Call it before the first connection."""
+        self._delay_s = round_trip_s / 2
 
     def heal(self) -> None:
         self._rejected_prefix = None
@@ -133,9 +138,13 @@ class Proxy:
                     if rate := self._bytes_per_second.get(direction):
                         self._link_idle_time = max(self._link_idle_time, time.monotonic()) + len(data) / rate
                         await asyncio.sleep(self._link_idle_time - time.monotonic())
-                    if generation == self._generation:
+                    if self._delay_s:
+                        asyncio.get_running_loop().call_later(self._delay_s, writer.write, data)
+                    elif generation == self._generation:
                         writer.write(data)
                         await writer.drain()
+            if self._delay_s:
+                await asyncio.sleep(2 * self._delay_s)
             await self._wait_until_open(direction)
         finally:
             writer.close()

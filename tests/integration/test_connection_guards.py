@@ -66,10 +66,7 @@ def test_anonymous_connections_give_way_at_max_clients(secure, uses_tls):
     assert first_client.call("ECHO", "open") == b"open"
 
 
-@pytest.mark.parametrize(
-    "target",
-    ["node", pytest.param("router", marks=pytest.mark.xfail(reason="a router has no users file", strict=True))],
-)
+@pytest.mark.parametrize("target", ["node", "router"])
 def test_connections_of_a_deleted_user_are_evicted_at_max_clients(secure, target):
     secure.cluster.start_store()
     login_options = {name: value for name, value in secure.get_client_options("node").items() if name != "tls_ca"}

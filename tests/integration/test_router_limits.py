@@ -58,12 +58,12 @@ def test_large_passwords_are_not_kept(cluster):
     assert router.get_peak_resident_bytes() < 300 * MIB
 
 
-def test_expired_snapshot_releases_its_connection(cluster):
+def test_snapshot_expires_after_the_timeout_of_its_node(cluster):
     cluster.start_primary(snapshot_timeout="500ms")
     router = start_router(cluster)
     client = router.connect()
     client.read("SNAPSHOT.BEGIN", *WAIT)
-    wait_until(lambda: router.get_info()["upstreams_closed_total"] > 0, "the router closes the connection", 20)
+    wait_until(lambda: get_error_code(client.call("TABLE.LIST")), "the snapshot expires", 20)
     client.expect_error("EXPIRED", "TABLE.LIST")
     assert client.call("SNAPSHOT.END") == "OK"
     client.read("TABLE.LIST", *WAIT)

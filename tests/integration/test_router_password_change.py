@@ -53,7 +53,6 @@ def test_large_transaction_with_a_replaced_password_gets_noauth(servers):
     client.expect_error("NOAUTH", "PING")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a failed send can discard the node's NOAUTH")
 def test_pipelined_large_writes_of_a_new_login_commit(cluster):
     secure = SecureCluster(cluster)
     primary = secure.start_primary()
@@ -106,20 +105,24 @@ def test_lost_snapshot_gets_expired_if_no_node_can_check_the_login(cluster):
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(raises=AssertionError, reason="the successor first hashes each chosen password")
-def test_switchover_fails_no_write_of_users_with_chosen_passwords(cluster):
+@pytest.mark.parametrize(
+    "is_successor_new",
+    [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, reason="it is still hashing passwords"))],
+)
+def test_switchover_fails_no_write_of_users_with_chosen_passwords(cluster, is_successor_new):
     secure = SecureCluster(cluster)
     users = [f"user{index}" for index in range(200)]
     line = format_user_line("", "write=*", "chosen-password", log2_cost=15)
     secure.user_lines |= {user: user + line for user in users}
     secure.write_users_file()
     router = start_router(secure, secure.start_primary())
+    follower = None if is_successor_new else secure.start_follower(promotable=True)
     clients = []
     for user in users:
         clients.append(secure.connect(router.port))
         assert clients[-1].call("AUTH", user, "chosen-password") == "OK"
     clients[0].write("TABLE.CREATE", "t")
-    follower = secure.start_follower(promotable=True)
+    follower = follower or secure.start_follower(promotable=True)
     assert secure.connect(follower.port, "admin").call("PROMOTE") == "OK"
     for client in clients:
         client.send("ROW.PUT", "t", "key", "value")

@@ -153,7 +153,8 @@ def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(c
     cluster.binary = released_binary
     first, second = cluster.start_primary(), cluster.start_follower(promotable=True)
     write_tables(first.connect(), TABLES)
-    routers = [start_router(cluster) for cluster.binary in [released_binary, binary]]
+    routers = [start_router(cluster)]
+    cluster.binary = binary
     workload = Workload(cluster, cluster.nodes, is_long=False, routers=",".join(each.address for each in routers))
 
     def verify_routers():
@@ -168,6 +169,7 @@ def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(c
     assert second.connect().call("PROMOTE") == "OK"
     verify_routers()
     restart_with_binary(first, binary)
+    routers.append(start_router(cluster))  # Routers are upgraded after the nodes.
     verify_routers()
     assert "from 4 to 5" in run_successfully(cluster, "upgrade")
     for node in [second, first]:

@@ -245,10 +245,11 @@ class HistoryChecker {
     require_condition(event, fields.size() == 3 && is_expected_result(request, fields[2], *expected), "read-result");
     if (fields.size() != 3) return;
     const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);
-    require_condition(event,
-                      std::exchange(session.checkpoint_id, checkpoint_id) <= checkpoint_id &&
-                          store_.find_checkpoint_position(checkpoint_id).value_or(UINT64_MAX) <= *position,
-                      "checkpoint-id");
+    require_condition(
+        event,
+        (std::exchange(session.checkpoint_id, checkpoint_id) <= checkpoint_id || event.connection->is_routed) &&
+            store_.find_checkpoint_position(checkpoint_id).value_or(UINT64_MAX) <= *position,
+        "checkpoint-id");
   }
 
   // Several writes can have the same effect, so this is a bipartite matching.

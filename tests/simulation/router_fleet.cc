@@ -8,7 +8,6 @@ RouterFleet::RouterFleet(Cluster& cluster, size_t router_count, uint64_t seed) :
   while (routers_.size() < router_count) {
     router::RouterOptions options;
     options.routing.zone = random_.draw_value({"", "", "second"});
-    options.routing.max_upstream_count = random_.draw_value<size_t>({24, 1000});
     options.routing.random_seed = random_.draw_seed();
     routers_.emplace_back(cluster, fmt::format("router{}", routers_.size()), options);
   }

@@ -19,7 +19,7 @@ Affinity AffinityClassifier::classify_read(std::string_view table) {
   }
   const uint64_t tenant_hash = hash_name(rule_.get_tenant_name(table));
   const bool is_hot = ++read_counts_[tenant_hash % read_counts_.size()] * kHotReadInterval > total_count_;
-  return {is_hot ? hash_name(table) : tenant_hash, is_hot};
+  return {is_hot ? hash_name(table) : tenant_hash, is_hot, tenant_hash};
 }
 
 }  // namespace fstore::router

@@ -13,7 +13,8 @@ uint64_t hash_name(std::string_view name);
 
 struct Affinity {
   uint64_t hash = 0;    // Reads with the same one prefer the same nodes.
-  bool is_hot = false;  // The rows are read so often that caching them on two nodes costs little.
+  bool is_hot = false;  // The rows are read so often that caching them on many nodes costs little.
+  uint64_t tenant_hash = 0;
 };
 
 // A multi-get reads several tables of one tenant, so they share an affinity. The tables of a hot tenant each have their

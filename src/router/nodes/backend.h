@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "router/nodes/concurrency_limit.h"
 #include "router/nodes/proof_history.h"
 #include "runtime/base/signal.h"
 
@@ -33,25 +34,19 @@ using BackendMask = uint64_t;
 struct Backend : std::enable_shared_from_this<Backend> {
   [[nodiscard]] BackendMask get_mask() const { return BackendMask{1} << index % 64; }
   [[nodiscard]] bool is_verified() const { return verified_id != 0 && verified_id == report.node_id; }
-  [[nodiscard]] bool is_usable() const { return is_connected && is_verified() && !is_alias; }
+  [[nodiscard]] bool is_usable() const { return is_connected && is_verified() && !is_alias && report.reader_count > 0; }
   [[nodiscard]] bool is_healthy() const { return rank <= Rank::kPrimary; }
-  // For the id in a reply or a report.
-  void record_checkpoint(uint64_t id, TimePoint now) {
-    checkpoint_id = std::max(checkpoint_id, id);
-    checkpoint_time = now;
-  }
+  [[nodiscard]] bool is_at_limit() const { return limit.is_reached(outstanding_count); }
 
   // Updated with each request:
-  size_t outstanding_count = 0;  // Requests of a timed class that this node has not answered, needed or not.
+  size_t outstanding_count = 0;  // Requests of a timed class that this node has not answered.
   Position position = 0;         // The node has at least this one.
-  uint64_t checkpoint_id = 0;    // The node has adopted at least this one.
-  TimePoint checkpoint_time = kDistantPast;  // Of the last record_checkpoint().
+  ConcurrencyLimit limit;
   TimePoint receive_time = kDistantPast;
   TimePoint overload_time = kDistantPast;      // Of the last read that it refused for overload.
   TimePoint backlog_time = kDistantPast;       // Of the last read that it answered from a backlog.
-  TimePoint refusal_time = kDistantPast;       // Of its last UNAVAILABLE, needed or not.
   TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
-  // By LatencyClass: when a connection to it was last found stalled on such a read.
+  // By LatencyClass: when a stream to it was last found stalled on such a read.
   std::array<TimePoint, kTimedClassCount> stall_times = {kDistantPast, kDistantPast, kDistantPast, kDistantPast};
 
   // Maintained by the Balancer:
@@ -74,6 +69,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   bool has_served = false;         // A verified process at this address has served reads.
   NodeId verified_id = 0;          // 0 once that process is known to have ended.
   uint64_t verified_store_id = 0;  // Of the last verified process at this address.
+  Duration round_trip_time{};      // The recent minimum, so without any queue.
   NodeReport report;
   ProofHistory proofs;
   TimePoint contact_time = kDistantPast;  // Of the last report of a verified process.

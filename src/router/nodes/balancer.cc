@@ -18,7 +18,7 @@ constexpr double kLateFactor = 0.91;
 constexpr double kTimelyFactor = 1.01;
 constexpr double kProbeFactor = 1.05;  // Lets a node with few reads recover within about 10 s.
 constexpr double kMinWeight = 1.0 / 256;
-// A new process has no connections and a cold memory cache. Its weight may grow by the factor e in this time, so it
+// A new process has a cold memory cache. Its weight may grow by the factor e in this time, so it
 // has a tenth of its reads after 1 s, and most of them after 3 s.
 constexpr Duration kSlowStartTime = 1s;
 constexpr double kInitialWeight = 1.0 / 48;
@@ -70,7 +70,8 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   best_rank_ = Rank::kUnusable;
   for (const auto& node : backends) {
     if (node->is_healthy()) {
-      node->max_weight = std::min(node->max_weight * get_growth_factor(elapsed_time, kSlowStartTime), 1.0);
+      const double warm_share = std::clamp(static_cast<double>(node->report.warm_percent) / 100, kInitialWeight, 1.0);
+      node->max_weight = std::min(node->max_weight * get_growth_factor(elapsed_time, kSlowStartTime), warm_share);
     }
     node->rank = get_rank(*node, options_.zone, min_staleness);
     best_rank_ = std::min(best_rank_, node->rank);
@@ -98,29 +99,62 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
     std::ranges::nth_element(references, median, {}, [&](const Backend* node) { return node->latencies[index]; });
     const Duration delay = 2 * (*median)->latencies[index];
     const auto max_delay = hedge_delays_[index] * get_growth_factor(elapsed_time, kHedgeDelayGrowthTime);
-    hedge_delays_[index] = std::max(kMinHedgeDelay, delay <= max_delay ? delay : duration_cast<Duration>(max_delay));
+    hedge_delays_[index] = std::max(kMinHedgeDelay + (*median)->round_trip_time,
+                                    delay <= max_delay ? delay : duration_cast<Duration>(max_delay));
   }
 }
 
-Backend* Balancer::choose_node(Affinity affinity) {
+Backend* Balancer::choose_node(Affinity affinity, TimePoint now) {
   if (usable_.empty()) return nullptr;
   if (!options_.is_affinity_enabled) affinity.hash = random_();
   overflow_budget_.record_request();
   auto [first, second] = assign_preferred_nodes(affinity);
   if (first->rank != best_rank_) first = second;
   if (second->rank != best_rank_) second = first;
-  if (first->rank != best_rank_) return find_alternative(affinity, 0);
+  if (first->rank != best_rank_) first = second = find_alternative(affinity, 0);
   Backend* choice = choose_between(first, second, kFirstNodePreference);
-  const bool are_both_slow = is_slow(*first) && is_slow(*second);
-  // A third node has more misses, which would cause more overflow without a limit.
-  if (!are_both_slow && !(is_overloaded(*first) && is_overloaded(*second) && overflow_budget_.has_tokens(1))) {
-    return choice;
+  Backend* other = choice == first ? second : first;
+  if (choice->is_at_limit() && !other->is_at_limit() && !is_slow(*other)) return other;
+  Backend* third = nullptr;
+  if (choice->is_at_limit()) {
+    third = find_spare_node(now);
+  } else if (is_overloaded(*first) && is_overloaded(*second) && (affinity.is_hot || overflow_budget_.has_tokens(1))) {
+    // Another node has more misses for a cold tenant, which would cause more overflow without a limit.
+    third = find_least_loaded_node(best_rank_);
+    if (!affinity.is_hot) overflow_budget_.spend_token();
+  } else if (is_slow(*first) && is_slow(*second)) {
+    third = affinity.is_hot ? find_least_loaded_node(best_rank_)
+                            : find_alternative(affinity, first->get_mask() | second->get_mask());
+    if (third != nullptr && (!third->is_healthy() || choose_between(choice, third, 1) == choice)) return choice;
   }
-  Backend* third = find_alternative(affinity, first->get_mask() | second->get_mask());
-  if (third == nullptr || !third->is_healthy() || choose_between(choice, third, 1) == choice) return choice;
-  if (!are_both_slow) overflow_budget_.spend_token();
+  if (third == nullptr) return choice;
   counters_.overflows.increment();
   return third;
+}
+
+Backend* Balancer::find_least_loaded_node(Rank rank) const {
+  // Near their capacity, all nodes have late reads, so their weights differ by chance.
+  const auto get_load = [](const Backend& node) {
+    return static_cast<double>(node.outstanding_count + 1) / std::max(node.weight, node.max_weight / 2);
+  };
+  Backend* best = nullptr;
+  for (Backend* node : usable_) {
+    if (node->rank != rank || node->is_at_limit() || node->is_silent) continue;
+    if (rank != best_rank_ && !is_local(*node, options_.zone)) continue;
+    if (best == nullptr || get_load(*node) < get_load(*best)) best = node;
+  }
+  return best;
+}
+
+Backend* Balancer::find_spare_node(TimePoint now) {
+  if (Backend* node = find_least_loaded_node(best_rank_)) return node;
+  // The other ranks have cold caches, so they are no help against a stall.
+  if (now - std::exchange(full_time_, now) >= kMaxFullGap) full_start_time_ = now;
+  if (now - full_start_time_ < kMaxFullGap) return nullptr;
+  for (const Rank rank : {Rank::kPrimary, Rank::kUnready}) {
+    if (Backend* node = rank > best_rank_ ? find_least_loaded_node(rank) : nullptr) return node;
+  }
+  return nullptr;
 }
 
 // The order of the two evens out the members' shares. It ignores their health, so that one that returns does not get
@@ -197,6 +231,7 @@ void Balancer::record_probe(Backend& node) { scale_weight(node, kProbeFactor); }
 void Balancer::reset_node(Backend& node) {
   node.weight = node.max_weight = kInitialWeight;
   node.latencies = kInitialLatencies;
+  node.limit = {};
 }
 
 }  // namespace fstore::router

@@ -12,7 +12,8 @@ namespace fstore::router {
 // Chooses the node for a read, and knows when a read is late.
 //
 // Rendezvous hashing gives each affinity two preferred followers. The first gets most of the reads, and the second
-// enough to cache the hottest rows. A follower keeps its affinities during a short absence.
+// enough to cache the hottest rows. A follower keeps its affinities during a short absence. Load beyond their capacity
+// spreads over all followers, and then to the primary.
 class Balancer {
  public:
   static constexpr Duration kAbsenceTimeout = 2min;
@@ -24,11 +25,15 @@ class Balancer {
   void rank_backends(const Backends& backends, TimePoint now);
   [[nodiscard]] bool has_usable_node() const { return !usable_.empty(); }
 
-  // The nodes that get reads while they are healthy.
-  [[nodiscard]] const std::vector<Backend*>& get_members() const { return members_; }
+  // True if all nodes of the best rank are at their limits, or have just been.
+  [[nodiscard]] bool is_fleet_full(TimePoint now) const {
+    return now - full_time_ < kMaxFullGap || find_least_loaded_node(best_rank_) == nullptr;
+  }
+  // A node below its limit, for a read whose preferred nodes are at theirs. Null if there is none.
+  Backend* find_spare_node(TimePoint now);
 
   // These two return null if there is no such node.
-  Backend* choose_node(Affinity affinity);
+  Backend* choose_node(Affinity affinity, TimePoint now);
   // The best node outside `excluded` that is known to have `position`.
   [[nodiscard]] Backend* find_alternative(Affinity affinity, BackendMask excluded, Position position = 0) const;
   // False if new reads should avoid `node`.
@@ -45,6 +50,10 @@ class Balancer {
   static void reset_node(Backend& node);
 
  private:
+  static constexpr Duration kMaxFullGap = 50ms;
+
+  // The node of `rank` with the fewest outstanding reads for its weight, among those below their limits. Or null.
+  [[nodiscard]] Backend* find_least_loaded_node(Rank rank) const;
   std::array<Backend*, 2> assign_preferred_nodes(Affinity affinity);
   Backend* choose_between(Backend* first, Backend* second, double preference);
   [[nodiscard]] bool is_slow(const Backend& node) const { return node.weight < slow_weight_; }
@@ -59,6 +68,9 @@ class Balancer {
   size_t assigned_count_ = 0;
   double slow_weight_ = 0;
   ClassDurations hedge_delays_ = kInitialLatencies;
+  // Since when, and until when, reads have kept finding all nodes of the best rank at their limits.
+  TimePoint full_start_time_ = kDistantPast;
+  TimePoint full_time_ = kDistantPast;
   RequestBudget overflow_budget_{0.1};
 };
 

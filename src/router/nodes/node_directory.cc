@@ -68,8 +68,6 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
     callbacks_.on_failure(node, Failure::kLost);
     trust_.record_exit(std::exchange(node.verified_id, 0));
     node.position = 0;
-    node.checkpoint_id = 0;
-    node.checkpoint_time = kDistantPast;
     node.proofs = {};
     node.is_ejected = false;
     Balancer::reset_node(node);
@@ -89,7 +87,7 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
   verify_linked_nodes();
   revoke_untrusted_nodes();
   if (node.is_verified()) {
-    log_problem(node, {});
+    log_problem(node, node.report.reader_count > 0 ? "" : "it runs fstore 0.4.0; upgrade the nodes before the routers");
   } else if (get_current_time() - entry.first_report_time > kNodeTimeout) {
     log_problem(node, describe_distrust(node.report));
   }
@@ -148,7 +146,6 @@ void NodeDirectory::apply_verified_report(Backend& node) {
   node.contact_time = get_current_time();
   node.verified_store_id = report.store_id;
   node.position = std::max(node.position, report.position);
-  if (report.checkpoint_id) node.record_checkpoint(*report.checkpoint_id, node.contact_time);
   node.has_served = node.has_served || report.is_serving;
   if (report.term > term_) {
     term_ = report.term;

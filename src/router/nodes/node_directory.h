@@ -8,13 +8,13 @@
 
 namespace fstore::router {
 
-// Why the requests on a connection may get no reply.
+// Why the requests on a stream may get no reply.
 enum class Failure : uint8_t {
   kEjected,       // The node has been silent for some milliseconds.
   kTimeout,       // For kNodeTimeout.
   kSuperseded,    // The term has risen a moment ago.
-  kLost,          // The connection is closed, as for the next one.
-  kLoginRefused,  // Nothing was sent.
+  kLost,          // The stream is closed, as for the next one.
+  kLoginRefused,  // Nothing was executed.
 };
 
 // Discovers the nodes, verifies those that the TrustRegistry accepts, and ejects silent ones.

@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kShortReportInterval = 10ms;
 constexpr Duration kMinSilenceTimeout = 2ms;
+// A node whose CPU is shared pauses for milliseconds at a time. Ejections for that would only repeat reads.
+constexpr Duration kMaxBriefPause = 10ms;
+constexpr Duration kPeakDecayTime = 10s;
+// The estimate of the round trip grows by at most 1 ms per second, so that a queue does not count as distance.
+constexpr int kRoundTripDriftDivisor = 1000;
 constexpr const char* kPingCommand = "*1\r\n$4\r\nPING\r\n";
 
 }  // namespace
@@ -43,6 +48,7 @@ Task<Status> NodeProber::probe_until_failure() {
   if (std::string login = transport_.get_login_command(); !login.empty()) {
     FSTORE_CO_RETURN_IF_ERROR(co_await channel.call_command(std::move(login), get_current_time() + kNodeTimeout));
   }
+  round_trip_count_ = 0;
   TimePoint report_time = kDistantPast;
   const auto get_due_time = [&] {
     return report_time + (is_report_requested_ || node_.is_ejected ? kShortReportInterval : kReportInterval);
@@ -91,11 +97,15 @@ Task<> NodeProber::wait_for_reply(const CommandChannel& channel, TimePoint send_
 }
 
 void NodeProber::record_round_trip(Duration duration) {
-  if (round_trip_count_ == 0) round_trip_times_.fill(duration);
+  const Duration interval = node_.receive_time - std::exchange(sample_time_, node_.receive_time);
+  if (round_trip_count_ == 0) round_trip_times_.fill(node_.round_trip_time = duration);
+  node_.round_trip_time = std::min(duration, node_.round_trip_time + interval / kRoundTripDriftDivisor);
+  peak_delay_ = duration_cast<Duration>(peak_delay_ / (1 + std::chrono::duration<double>(interval) / kPeakDecayTime));
+  if (duration <= kMaxBriefPause) peak_delay_ = std::max(peak_delay_, duration);
   round_trip_times_[round_trip_count_++ % round_trip_times_.size()] = duration;
   auto sorted_times = round_trip_times_;
   std::ranges::sort(sorted_times);
-  silence_timeout_ = std::max(kMinSilenceTimeout, 4 * sorted_times[sorted_times.size() / 2 - 1]);
+  silence_timeout_ = std::max({kMinSilenceTimeout, 4 * sorted_times[sorted_times.size() / 2 - 1], 2 * peak_delay_});
 }
 
 }  // namespace fstore::router

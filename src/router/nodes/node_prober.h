@@ -46,6 +46,8 @@ class NodeProber {
   bool is_report_requested_ = false;
   std::array<Duration, 8> round_trip_times_{};
   size_t round_trip_count_ = 0;
+  Duration peak_delay_{};  // Of the recent probes that were answered after a brief pause.
+  TimePoint sample_time_;
   Duration silence_timeout_;
   Signal changed_;
   TaskGroup tasks_;

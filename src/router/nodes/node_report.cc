@@ -61,10 +61,10 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     if (name == "ready") report.is_ready = integer != 0;
     if (name == "draining") report.is_draining = integer != 0;
     if (name == "applied_position") report.position = static_cast<Position>(integer);
-    if (name == "checkpoint_id") report.checkpoint_id = static_cast<uint64_t>(integer);
+    if (name == "reader_count") report.reader_count = static_cast<size_t>(integer);
+    if (name == "warm_percent") report.warm_percent = integer;
     if (name == "staleness_ms") report.staleness = to_duration(integer);
     if (name == "write_timeout_ms") report.write_timeout = to_duration(integer);
-    if (name == "snapshot_timeout_ms") report.snapshot_timeout = to_duration(integer);
     if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
     if (name == "primary_address") primary_address = text;
     if (name == "followers") add_followers(value.subspan(1), report);

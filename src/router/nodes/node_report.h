@@ -34,11 +34,11 @@ struct NodeReport {
   bool is_draining = false;
   Position position = 0;
   Duration staleness{};
-  uint64_t store_id = 0;  // A hash of its --store, or 0.
-  uint64_t claim_id = 0;  // The random number with which the primary of `term` has claimed the root, or 0.
-  std::optional<uint64_t> checkpoint_id{};
+  uint64_t store_id = 0;    // A hash of its --store, or 0.
+  uint64_t claim_id = 0;    // The random number with which the primary of `term` has claimed the root, or 0.
+  size_t reader_count = 0;  // 0 for a node of 0.4.0, which serves no links.
+  int64_t warm_percent = 100;
   Duration write_timeout = 10s;
-  std::optional<Duration> snapshot_timeout;
   NodeId primary_id = 0;
   std::vector<Member> members;  // The nodes that are proven to use its store: its primary, and its followers.
 };

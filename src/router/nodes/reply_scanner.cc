@@ -67,7 +67,7 @@ bool ReplyScanner::finish_line() {
   }
 }
 
-ReplySummary summarize_reply(std::string_view reply) {
+std::optional<Position> find_position(std::string_view reply) {
   std::string_view text = reply;
   if (is_error(reply)) {
     // Only the second word counts: later ones can quote a client's text.
@@ -75,12 +75,12 @@ ReplySummary summarize_reply(std::string_view reply) {
     text.remove_prefix(std::min(text.find(' '), text.size()));
     if (!text.starts_with(kField)) return {};
     text.remove_prefix(kField.size());
-    return {take_number(text, '=')};
+    return take_number(text, '=');
   }
   // The first element of the reply to EXEC can be an array too.
   while (take_number(text, '*')) {
   }
-  return {take_number(text, ':'), take_number(text, ':')};
+  return take_number(text, ':');
 }
 
 std::string_view skip_lines(std::string_view text, size_t line_count) {

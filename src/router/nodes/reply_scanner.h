@@ -29,13 +29,8 @@ class ReplyScanner {
   uint64_t number_ = 0;
 };
 
-struct ReplySummary {
-  std::optional<Position> position;         // Of a read, a write, a transaction, NOTABLE, EXISTS or CONFLICT.
-  std::optional<uint64_t> checkpoint_id{};  // Of an array that starts with two integers: the second one.
-};
-
-// `reply` is one complete value, here and below.
-ReplySummary summarize_reply(std::string_view reply);
+// Of a read, a write, a transaction, NOTABLE, EXISTS or CONFLICT. `reply` is one complete value, here and below.
+std::optional<Position> find_position(std::string_view reply);
 
 // True if `reply` is an error whose text starts with `prefix`.
 inline bool is_error(std::string_view reply, std::string_view prefix = {}) {

@@ -14,7 +14,6 @@ struct RoutingOptions {
   std::vector<std::string> seed_addresses;
   std::string zone;  // Empty makes every node local.
   TenantRule tenant_rule;
-  size_t max_upstream_count = 32768;
   uint64_t random_seed = 0;
   bool logs_node_events = true;  // One thread does so for the process.
   // For measurements; see journal/router.md.
@@ -34,6 +33,7 @@ struct alignas(64) RouterCounters {
   Counter budget_denials;
   Counter overflows;
   Counter failed_reads;
+  Counter shed_reads;
   Counter writes;
   Counter write_repeats;
   Counter indeterminate_writes;

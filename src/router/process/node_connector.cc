@@ -1,7 +1,5 @@
 #include "router/process/node_connector.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <cerrno>
@@ -10,16 +8,6 @@
 
 namespace fstore::router {
 namespace {
-
-// Keeps the state of an idle connection in a firewall, and ends a wait for a reply on a lost one after 20 s.
-void enable_keepalive(int descriptor) {
-  for (const auto& [level, name, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
-                                           {IPPROTO_TCP, TCP_KEEPIDLE, 10},
-                                           {IPPROTO_TCP, TCP_KEEPINTVL, 2},
-                                           {IPPROTO_TCP, TCP_KEEPCNT, 5}}) {
-    setsockopt(descriptor, level, name, &value, sizeof value);
-  }
-}
 
 class SocketWatcher final : private EventLoop::Watcher {
  public:
@@ -85,7 +73,6 @@ Task<Result<Socket>> NodeConnector::open_socket(const std::string& address, Time
 
   Result<Socket> socket = security_.get_connector().open_socket(*resolved);
   FSTORE_CO_RETURN_IF_ERROR(socket);
-  enable_keepalive(socket->get_descriptor());
   for (SocketWatcher watcher(connect_loop_, socket->get_descriptor()); get_current_time() < deadline;) {
     const Result<bool> is_established = advance_connection(*socket);
     FSTORE_CO_RETURN_IF_ERROR(is_established);

@@ -34,12 +34,9 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
                              MetricsListener metrics_listener)
     : loops_(options.thread_count), connector_(security) {
   state_.diagnostic_executor = &control_loop_;
-  const size_t descriptor_count = count_available_descriptors();
-  const size_t max_client_count = std::min(options.max_client_count, descriptor_count * 2 / 3);
+  const size_t max_client_count = std::min(options.max_client_count, count_available_descriptors() * 2 / 3);
   RouterOptions thread_options = options.router;
   thread_options.buffer_limit_bytes /= options.thread_count;
-  size_t& upstream_count = thread_options.routing.max_upstream_count;
-  upstream_count = std::min(upstream_count, descriptor_count - max_client_count) / options.thread_count;
   // Only a router that polls is known to have its CPUs to itself.
   const CpuList cpus = options.busy_poll_time > 0s ? select_thread_cpus(options.thread_count) : CpuList();
   for (EventLoop& loop : loops_) {

@@ -10,7 +10,8 @@ constexpr size_t kMaxReadBytes = 2 * kMiB;
 constexpr size_t kMaxWriteCount = 8192;
 constexpr size_t kMaxWriteBytes = 16 * kMiB;
 
-constexpr size_t kMaxBacklogBytes = 256 * kKiB;
+constexpr size_t kTypicalReadBytes = 64;
+constexpr size_t kMaxUnparsedBytes = 256 * kKiB;
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
 constexpr Duration kLingerTimeout = 1s;
@@ -50,6 +51,11 @@ void ClientSession::receive_bytes(std::string_view bytes) {
   }
   input_.append_bytes(bytes, context.get_time());
   is_input_incomplete_ = false;
+  const size_t backlog_bytes = input_.get_bytes().size() + pipeline.get_request_count() * kTypicalReadBytes;
+  OpenLoopDetector& detector = admission.detector;
+  pipeline.is_empty() ? detector.start_backlog(backlog_bytes, context.get_time())
+                      : detector.record_arrival(backlog_bytes, context.get_time());
+  if (unsent_bytes_ > 0) detector.record_blocked_send(backlog_bytes);
   advance();
 }
 
@@ -176,7 +182,7 @@ bool ClientSession::needs_input() const {
   const bool is_wait_long =
       !pipeline.is_empty() && pipeline.get_requests().front()->is_wait_long && !context.buffers.is_exceeded();
   return dispatcher_.is_authenticated() &&
-         input_.get_bytes().size() < (unsent_bytes_ > 0 || is_wait_long ? kMaxRequestBytes : kMaxBacklogBytes);
+         input_.get_bytes().size() < (unsent_bytes_ > 0 || is_wait_long ? kMaxRequestBytes : kMaxUnparsedBytes);
 }
 
 void ClientSession::update_flow_control() {

@@ -26,6 +26,8 @@ class ClientSession final : public SessionState, private Stream::Handler {
   void advance() override;
   // Receives nothing more, answers the complete requests, and closes.
   void close_input();
+  // Logs an idle session out if no node accepts its password any more, so that it can be closed for a new client.
+  void end_rejected_login() { dispatcher_.end_rejected_login(); }
 
   // For the owner.
   ListHook scheduled_hook;

@@ -18,7 +18,6 @@ CommandDispatcher::CommandDispatcher(SessionState& session)
       client_{.id = session.client_entry->get_id()},
       user_(is_authenticated_ ? "default" : "") {
   publish_names();
-  session.account = session.context.upstreams.get_account({}, client_.protocol);
 }
 
 bool CommandDispatcher::try_start_request(const Request& request, size_t following_count) {
@@ -67,9 +66,9 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
                                                                               : RequestType::kRead;
   const ReadOptions& options = request.read.options;
   const bool is_pinned = type == RequestType::kPinnedRead;
-  const bool is_verbatim =
-      (is_pinned && !snapshot_.has_divided_wait(request.read)) ||
-      (request.read.type == ReadRequest::Type::kMultiGet && !has_room_for_options(request.arguments));
+  const bool can_wait = options.max_staleness || options.is_latest || options.has_barrier;
+  const bool is_verbatim = (is_pinned && !can_wait) || (request.read.type == ReadRequest::Type::kMultiGet &&
+                                                        !has_room_for_options(request.arguments));
   if (is_verbatim && !is_pinned && !std::exchange(prerequisite_error_, std::nullopt) &&
       reads_.requires_barrier(options)) {
     if (pipeline_.is_empty()) pass_barrier(request.read);
@@ -94,7 +93,7 @@ bool CommandDispatcher::try_recheck_login(TimePoint arrival_time) {
   if (!pipeline_.is_empty()) return false;
   login_check_time_ = std::max(arrival_time, context.get_time());
   is_login_check_optional_ = true;
-  verify_login(*session_.account->login_command, user_, arrival_time);
+  verify_login(user_, session_.account->password, arrival_time);
   return false;
 }
 
@@ -128,28 +127,26 @@ bool CommandDispatcher::try_start_login(const Request& request) {
   if (!login) {
     reject_request(login.error().message, login.error().code == ErrorCode::kUnsupported ? "NOPROTO" : "ERR");
   } else if (login->password) {
-    // The account keeps the command. A node treats all values beyond these limits alike.
-    const std::string user = login->user.value_or("").substr(0, kMaxUserNameBytes + 1);
+    // The account keeps both. A node treats all values beyond these limits alike.
+    if (login->user) login->user = login->user->substr(0, kMaxUserNameBytes + 1);
     login->password = login->password->substr(0, kMaxPasswordBytes + 1);
-    if (login->user) login->user.emplace(user);
-    std::string command;
-    login->user ? client::append_command(command, {"AUTH", user, *login->password})
-                : client::append_command(command, {"AUTH", *login->password});
+    verify_login(login->user, *login->password, request.read.arrival_time);
     pending_login_ = std::make_unique<LoginRequest>(std::move(*login));
-    verify_login(std::move(command), user, request.read.arrival_time);
   } else if (!is_authenticated_) {
     reject_request("Authentication required; send HELLO version AUTH user password, or AUTH first.", "NOAUTH");
   } else {
-    pipeline_.add_local_reply(accept_login(*login, *session_.account->login_command));
+    pipeline_.add_local_reply(accept_login(*login));
   }
   return true;
 }
 
-void CommandDispatcher::verify_login(std::string command, std::string_view user, TimePoint arrival_time) {
+void CommandDispatcher::verify_login(const std::optional<std::string>& user, std::string_view password,
+                                     TimePoint arrival_time) {
   RoutedRequest& verification = *try_add_request(RequestType::kLogin, arrival_time);
-  verification.bytes = std::move(command);
+  user ? client::append_command(verification.bytes, {"AUTH", *user, password})
+       : client::append_command(verification.bytes, {"AUTH", password});
   // A node remembers a password once it has hashed it.
-  verification.affinity.hash = hash_name(user);
+  verification.affinity.hash = hash_name(user.value_or(""));
   pipeline_.update_memory(verification);
   reads_.forward_request(verification);
 }
@@ -157,7 +154,7 @@ void CommandDispatcher::verify_login(std::string command, std::string_view user,
 bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
   // Only a node knows whether the password has been revoked since the login.
   if (session_.context.options.requires_login && !std::exchange(prerequisite_error_, std::nullopt)) {
-    if (pipeline_.is_empty()) verify_login(*session_.account->login_command, user_, request.read.arrival_time);
+    if (pipeline_.is_empty()) verify_login(user_, session_.account->password, request.read.arrival_time);
     return false;
   }
   RoutedRequest* diagnostic = try_add_request(RequestType::kDiagnostic, request.read.arrival_time);
@@ -299,7 +296,7 @@ void CommandDispatcher::advance_requests() {
 bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
   if (request.state != RequestState::kAnswered) return false;
   if (request.type != RequestType::kLocal && is_error(request.reply, "NOAUTH")) {
-    is_authenticated_ = false;
+    end_login();
     // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
     is_closing_ = is_closing_ || transaction_ != nullptr;
   }
@@ -308,14 +305,15 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kRead:
     case RequestType::kPinnedRead:
       if (!reads_.prepare_held_reply(request)) return false;
-      if (request.type == RequestType::kSnapshotBegin && request.summary.position) {
-        snapshot_.begin_snapshot(*request.summary.position, reads_.take_pinned_upstream());
+      if (request.type == RequestType::kSnapshotBegin && request.position) {
+        snapshot_.begin_snapshot(*request.position, reads_.take_pinned_upstream());
+        if (are_waits_shortened_) shorten_waits();
       }
       reads_.deliver_held_reply(request);
       return true;
     case RequestType::kBarrier:
-      if (request.summary.position) reads_.record_position(request);
-      prerequisite_error_ = request.summary.position ? "" : request.reply;
+      if (request.position) reads_.record_position(request);
+      prerequisite_error_ = request.position ? "" : request.reply;
       break;
     case RequestType::kWrite:
       writes_.deliver_held_reply(request);
@@ -342,32 +340,46 @@ void CommandDispatcher::finish_login(RoutedRequest& request) {
     }
     if (!is_error(request.reply, "WRONGPASS")) return;
     prerequisite_error_ = kNoAuthReply;
-    is_authenticated_ = false;
-    return;
+    return end_login();
   }
   if (is_error(request.reply)) {
     session_.context.counters.failed_logins.increment();
     return pipeline_.append_output(request.reply);
   }
   is_authenticated_ = true;
-  session_.login_time = session_.context.get_time();
-  pipeline_.append_output(accept_login(*login, request.bytes));
+  ++session_.login_count;
+  pipeline_.append_output(accept_login(*login));
 }
 
-std::string CommandDispatcher::accept_login(const LoginRequest& login, const std::string& login_command) {
-  std::shared_ptr<Account> account = session_.context.upstreams.get_account(login_command, login.client.protocol);
-  if (account != session_.account) snapshot_.close_upstream();
-  session_.account = std::move(account);
+std::string CommandDispatcher::accept_login(const LoginRequest& login) {
+  RouterContext& context = session_.context;
+  if (login.password) user_ = login.user.value_or("default");
+  const std::shared_ptr<Account> account = login.password && context.options.requires_login
+                                               ? context.upstreams.get_account(user_, *login.password)
+                                               : session_.account;
+  if (account != session_.account || login.client.protocol != session_.protocol) snapshot_.close_upstream();
+  session_.account = account;
+  session_.protocol = login.client.protocol;
   std::string reply;
   accept_login_request(login, true, client_, reply);
-  if (login.password) user_ = login.user.value_or("default");
   publish_names();
   return reply;
+}
+
+void CommandDispatcher::end_login() {
+  is_authenticated_ = false;
+  user_.clear();
+  publish_names();
+}
+
+void CommandDispatcher::end_rejected_login() {
+  if (session_.account && session_.account->is_rejected && pipeline_.is_empty() && !transaction_) end_login();
 }
 
 void CommandDispatcher::shorten_waits() {
   are_waits_shortened_ = true;
   reads_.shorten_waits();
+  if (Upstream* upstream = snapshot_.get_upstream()) upstream->shorten_waits();
 }
 
 void CommandDispatcher::close_upstreams() {

@@ -31,10 +31,6 @@ class CommandDispatcher {
   [[nodiscard]] bool can_start_request() const {
     if (held_rejection_) return false;
     if (pipeline_.is_empty()) return true;
-    if (type_ == RequestType::kPinnedRead) {
-      const RoutedRequest& last = *pipeline_.get_requests().back();
-      return last.type == RequestType::kLocal || last.is_verbatim;  // See SnapshotForwarder::has_divided_wait().
-    }
     return type_ == RequestType::kRead ? reads_.can_start_read() : type_ < RequestType::kSnapshotBegin;
   }
   [[nodiscard]] bool has_writes() const { return !pipeline_.is_empty() && type_ == RequestType::kWrite; }
@@ -47,6 +43,7 @@ class CommandDispatcher {
   // Replies with `error`, which starts with its code.
   void close_session(std::string_view error);
   void shorten_waits();
+  void end_rejected_login();
   void close_upstreams();
 
   template <typename Visitor>
@@ -63,8 +60,9 @@ class CommandDispatcher {
   bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
   bool try_start_login(const Request& request);
-  // `command` is an encoded AUTH of `user`. Requires an empty pipeline.
-  void verify_login(std::string command, std::string_view user, TimePoint arrival_time);
+  // Requires an empty pipeline.
+  void verify_login(const std::optional<std::string>& user, std::string_view password, TimePoint arrival_time);
+  void end_login();
   // For a read that the router refuses itself, although only a node knows whether it is due NOAUTH instead. Returns
   // false if the read has to wait for the check. If no node answers, the login stays valid.
   bool try_recheck_login(TimePoint arrival_time);
@@ -80,7 +78,7 @@ class CommandDispatcher {
   bool try_deliver_reply(RoutedRequest& request);
   void finish_login(RoutedRequest& request);
   // Returns the reply.
-  std::string accept_login(const LoginRequest& login, const std::string& login_command);
+  std::string accept_login(const LoginRequest& login);
 
   SessionState& session_;
   Pipeline& pipeline_;

@@ -8,7 +8,7 @@ namespace fstore::router {
 
 // Forwards the requests of one session that any node can answer any number of times, and hedges and repeats them.
 //
-// Invariant: a read's reply is delivered only if, at that moment, neither its position nor its checkpoint id is below
+// Invariant: a read's reply is delivered only if, at that moment, its position is not below
 // that of any earlier reply of the session, and its MAXSTALE still holds. Until a read has been delivered, each one
 // without the client's own AFTER passes the first-read barrier. Outside a snapshot, its position is also at least
 // that of every reply that the router had delivered for its tenants when it started.
@@ -29,9 +29,9 @@ class ReadForwarder final : private Upstream::Owner {
   void deliver_held_reply(RoutedRequest& request) { deliver_reply(request, request.reply, false); }
   // Later reads do not go back behind the reply to `request`.
   void record_position(const RoutedRequest& request);
-  // Releases the connections from which no reply is needed any more.
+  // Releases the streams from which no reply is needed any more.
   void release_upstreams();
-  // The connection that has served SNAPSHOT.BEGIN, or null. The caller becomes its owner.
+  // The stream that has served SNAPSHOT.BEGIN, or null. The caller becomes its owner.
   Upstream* take_pinned_upstream();
   // The client may be gone, so no read waits for longer than the default of WAIT from now on.
   void shorten_waits();
@@ -41,12 +41,16 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] std::span<Upstream* const> get_upstreams() const { return {upstreams_.data(), upstreams_.size()}; }
 
  private:
+  struct Alternative {
+    Backend* node;
+    bool is_isolated;  // As in RetryState.
+  };
+
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
   void handle_late_reply(Upstream& upstream) override;
-  void handle_stall(Upstream& upstream) override;
-  void handle_silence(Upstream& upstream, Duration silence) override;
+  void handle_stall(Upstream& upstream, Duration idle_time) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   // The lowest position at which the reply to `request` does not go backward.
@@ -56,22 +60,14 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] LatencyClass get_latency_class(const RoutedRequest& request, const Backend& node) const;
   [[nodiscard]] bool can_spread_reads(size_t request_count) const;
   [[nodiscard]] bool is_pipeline_recent() const;
-  [[nodiscard]] bool can_afford_repeat(const RoutedRequest& request) const;
   [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
   [[nodiscard]] bool must_wait_for_output(const RoutedRequest& request) const;
+  [[nodiscard]] Account* get_account(const RoutedRequest& request) const;
   // Like Balancer::find_alternative(), without the nodes that reject the session's login.
   [[nodiscard]] Backend* find_alternative(const RoutedRequest& request, BackendMask excluded,
                                           Position position = 0) const;
   // `node`, which may be null, unless it rejects the session's login and another one does not.
   [[nodiscard]] Backend* avoid_login_refusal(const RoutedRequest& request, Backend* node) const;
-  // True if `node` has recently named a lower checkpoint id than the reply to `request` needs.
-  [[nodiscard]] bool lacks_checkpoint(const RoutedRequest& request, const Backend& node) const;
-  [[nodiscard]] BackendMask get_nodes_without_checkpoint(const RoutedRequest& request) const;
-  // `node`, or another one if it lacks the session's checkpoint or has lost `request`. Null if `request` has to wait.
-  [[nodiscard]] Backend* find_node_with_checkpoint(const RoutedRequest& request, Backend* node) const;
-  [[nodiscard]] bool has_outdated_checkpoint(const RoutedRequest& request) const;
-  // For a reply that is not deliverable. The error for the client, or nothing if the read is repeated.
-  [[nodiscard]] std::optional<std::string_view> check_discarded_reply(RoutedRequest& request);
   [[nodiscard]] bool is_only_on_lagging_nodes(const RoutedRequest& request) const;
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
   [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
@@ -80,15 +76,15 @@ class ReadForwarder final : private Upstream::Owner {
   bool update_tenant_position(RoutedRequest& request) const;
   void send_request(RoutedRequest& request, Backend& node);
   void add_attempt(RoutedRequest& request, Upstream& upstream);
-  // Also sends the requests of `upstream` on a further connection to `node`. The earlier attempts continue.
-  void repeat_attempts(const Upstream& upstream, const RoutedRequest& first, Backend& node);
   Upstream& acquire_upstream(const RoutedRequest& request, Backend& node);
   Upstream& find_or_acquire_upstream(const RoutedRequest& request, Backend& node);
   // Returns true if the client does not get the error `reply`, because another attempt may succeed.
   bool try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt, std::string_view reply);
-  // The node on which to repeat a read that `node` has refused with `reply`, or null.
-  [[nodiscard]] Backend* find_node_after_refusal(RoutedRequest& request, const Backend& node,
-                                                 std::string_view reply) const;
+  // The node on which to repeat a read that `node` has refused, or null.
+  [[nodiscard]] Alternative find_node_after_refusal(const RoutedRequest& request, const Backend& node,
+                                                    RetryCause cause) const;
+  // Applies the retry policy, and counts the retry. The caller then sends it.
+  bool try_retry(RoutedRequest& request, RetryCause cause, bool is_isolated);
   void deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed);
   void abandon_upstream(Upstream& upstream);
 
@@ -97,7 +93,6 @@ class ReadForwarder final : private Upstream::Owner {
   absl::InlinedVector<Upstream*, 4> upstreams_;
   Upstream* pinned_upstream_ = nullptr;
   uint64_t unspread_end_sequence_ = 0;  // While an earlier read is outstanding, new ones go to its node.
-  uint64_t checkpoint_id_ = 0;          // The highest in any delivered reply.
   bool has_delivered_read_ = false;
   bool has_unsent_request_ = false;
 };

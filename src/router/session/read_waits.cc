@@ -6,6 +6,7 @@ namespace fstore::router {
 namespace {
 
 constexpr std::array<std::string_view, 3> kCauses = {"BEHIND", "STALE", "LOADING"};
+constexpr size_t kStaleIndex = 1;
 // A node that stops or is short of memory shortens a wait to kDefaultWaitTimeout. This allows for its clock's rate.
 constexpr Duration kWaitTolerance = 50ms;
 // A node whose reported proof of freshness is older may be unable to get another.
@@ -35,10 +36,6 @@ Duration ReadWaits::get_attempt_timeout(const RoutedRequest& request, TimePoint 
   return std::min(timeout, std::max(get_remaining_wait(request, now), kDefaultWaitTimeout));
 }
 
-bool ReadWaits::has_refusal_since(TimePoint time) const {
-  return std::ranges::any_of(failed_waits_, [time](const FailedWait& wait) { return wait.end_time > time; });
-}
-
 // The cause of its own wait is not known yet, so it gets the largest credit. try_continue_wait() corrects that.
 void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
   request.start_time = now;
@@ -47,15 +44,26 @@ void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
   }
 }
 
-bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
-                                  TimePoint proof_time, TimePoint now) const {
-  if (request.is_verbatim) return false;
-  const FailedWait& failed_wait = failed_waits_[find_cause_index(reply)];
+Duration ReadWaits::start_pinned_wait(RoutedRequest& request, const Backend& node, TimePoint now) const {
+  request.start_time = now;
+  request.wait_credit = get_credit(request, kStaleIndex, node, now);
+  return get_attempt_timeout(request, now);
+}
+
+Duration ReadWaits::get_credit(const RoutedRequest& request, size_t cause_index, const Backend& node,
+                               TimePoint now) const {
+  const FailedWait& failed_wait = failed_waits_[cause_index];
   // A node that had received the whole pipeline would have got this read's proof during the earlier wait.
   const std::optional<Duration> bound = request.options.max_staleness;
-  const bool expects_proof =
-      is_error(reply, "STALE") && now - proof_time <= kMaxProofAge && (!bound || bound > failed_wait.max_staleness);
-  const Duration credit = expects_proof ? Duration() : std::min(request.wait_credit, failed_wait.get_credit(request));
+  const bool expects_proof = cause_index == kStaleIndex && (!bound || bound > failed_wait.max_staleness) &&
+                             now - node.report.get_proof_time() <= kMaxProofAge + 2 * node.round_trip_time;
+  return expects_proof ? Duration() : failed_wait.get_credit(request);
+}
+
+bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
+                                  const Backend& node, TimePoint now) const {
+  if (request.is_verbatim) return false;
+  const Duration credit = std::min(request.wait_credit, get_credit(request, find_cause_index(reply), node, now));
   const bool had_other_cause = std::exchange(request.wait_credit, credit) > credit;
   const Duration remaining_wait = get_remaining_wait(request, now);
   if (had_other_cause) return remaining_wait > 0s;

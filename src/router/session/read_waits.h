@@ -6,7 +6,7 @@
 
 namespace fstore::router {
 
-// Applies WAIT to the reads of one session as a node does, across attempts and connections: time spent behind a read
+// Applies WAIT to the reads of one session as a node does, across attempts and streams: time spent behind a read
 // that was refused counts toward the WAIT of a read with the same cause.
 class ReadWaits {
  public:
@@ -16,14 +16,14 @@ class ReadWaits {
   // The WAIT of the next attempt of `request`.
   [[nodiscard]] static Duration get_attempt_timeout(const RoutedRequest& request, TimePoint now);
 
-  // True if the client has got a wait refusal after `time`.
-  [[nodiscard]] bool has_refusal_since(TimePoint time) const;
   // Sets `start_time` and `wait_credit` of a new `request`.
   void start_wait(RoutedRequest& request, TimePoint now) const;
-  // For a wait refusal of the attempt that was sent at `send_time`. Returns true if `request` should be sent again,
-  // because the node has waited for less than it is entitled to. `proof_time` is that of the node's last report.
+  // The same for a read in a snapshot on `node`, which has one attempt. Returns its WAIT.
+  Duration start_pinned_wait(RoutedRequest& request, const Backend& node, TimePoint now) const;
+  // For a wait refusal of the attempt that was sent to `node` at `send_time`. Returns true if `request` should be sent
+  // again, because the node has waited for less than it is entitled to.
   [[nodiscard]] bool try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
-                                       TimePoint proof_time, TimePoint now) const;
+                                       const Backend& node, TimePoint now) const;
   // The client gets the wait refusal `reply`.
   void record_refusal(const RoutedRequest& request, std::string_view reply, TimePoint now);
 
@@ -35,6 +35,10 @@ class ReadWaits {
     TimePoint end_time = kDistantPast;
     std::optional<Duration> max_staleness{};
   };
+
+  // The credit of `request`, if it waits on `node` for the cause of `cause_index`.
+  [[nodiscard]] Duration get_credit(const RoutedRequest& request, size_t cause_index, const Backend& node,
+                                    TimePoint now) const;
 
   std::array<FailedWait, 3> failed_waits_;  // The last one for BEHIND, STALE and LOADING.
 };

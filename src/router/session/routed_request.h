@@ -9,6 +9,7 @@
 #include "router/nodes/backend.h"
 #include "router/nodes/delivered_positions.h"
 #include "router/nodes/reply_scanner.h"
+#include "router/session/retry_policy.h"
 
 namespace fstore::router {
 
@@ -42,20 +43,14 @@ struct RequestFields {
   // Of a request that any node can answer:
   LatencyClass latency_class = LatencyClass::kUnbounded;  // If it needs no wait.
   uint8_t attempt_count = 0;                              // Those whose replies are still expected.
-  uint8_t loss_count = 0;
-  uint8_t ejection_count = 0;
-  uint8_t silence_count = 0;  // Further attempts because a connection was silent.
-  uint8_t page_failure_count = 0;
-  uint8_t discard_count = 0;          // Replies that went backward or were too old when it was the first request.
+  std::array<uint8_t, kRetryCauseCount> retry_counts{};   // By RetryCause. A write uses only that of kLost.
   bool is_verbatim = false;           // `bytes` is the client's whole command, with its own options.
-  bool was_login_rejected = false;    // A node has answered WRONGPASS.
   bool is_wait_long = false;          // It has waited for longer than the default of WAIT.
   bool was_stale_on_arrival = false;  // Of `reply`, although the router did not hold it back.
   bool has_diverged = false;          // A node has answered DIVERGED to `tenant_position`.
   uint32_t argument_count = 0;
   Affinity affinity;
   BackendMask tried_nodes = 0;
-  BackendMask lost_nodes = 0;  // Those of `tried_nodes` whose connection was lost.
   ReadOptions options;
   Position tenant_position = 0;            // The highest delivered for `tenants` before the first attempt.
   uint64_t position_generation = 0;        // Of DeliveredPositions, when `tenant_position` was read.
@@ -63,7 +58,7 @@ struct RequestFields {
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.
   TimePoint reply_deadline = kNoDeadline;  // After it, `reply` no longer satisfies MAXSTALE.
-  ReplySummary summary;
+  std::optional<Position> position;        // Of `reply`.
 };
 
 struct RoutedRequest : RequestFields {

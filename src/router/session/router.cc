@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kPeriod = 100ms;
 constexpr Duration kWaitingPeriod = 10ms;
 // Lets a router with few reads hedge them all.
-constexpr double kRepeatTokensPerSecond = 20;
+constexpr double kRetryTokensPerSecond = 20;
 
 }  // namespace
 
@@ -84,13 +84,16 @@ Task<> Router::retry_waiting_sessions() {
 Task<> Router::run_periodic_work() {
   while (true) {
     co_await sleep_for(kPeriod);
-    context_.repeat_budget.add_tokens(kRepeatTokensPerSecond * kPeriod / 1s);
+    context_.retry_budget.add_tokens(kRetryTokensPerSecond * kPeriod / 1s);
     const uint64_t previous_count = context_.counters.evicted_clients.get_value();
     context_.buffers.reclaim_memory(context_.upstreams.update_time());
     if (const uint64_t count = context_.counters.evicted_clients.get_value() - previous_count; count > 0) {
       spdlog::warn("closed {} client connections, because --client-buffer-limit is reached", count);
     }
-    context_.upstreams.update_reserves(kPeriod, sessions_.size());
+    context_.overload.finish_period(context_.balancer.is_fleet_full(context_.get_time()));
+    if (context_.upstreams.take_rejection()) {
+      for (ClientSession& session : sessions_) session.end_rejected_login();
+    }
     context_.counters.buffer_bytes = context_.buffers.get_byte_count();
   }
 }

@@ -5,6 +5,7 @@
 
 #include "router/nodes/upstream_pool.h"
 #include "router/session/buffer_limiter.h"
+#include "router/session/overload_control.h"
 #include "router/session/pipeline.h"
 #include "router/session/read_waits.h"
 #include "server/session/diagnostic_commands.h"
@@ -54,7 +55,9 @@ struct RouterContext {
   Balancer balancer{options.routing, counters};
   NodeDirectory directory;
   UpstreamPool upstreams;
-  RequestBudget repeat_budget{0.05};  // For hedges, and for the reads that are repeated although a node has answered.
+  RequestBudget retry_budget{0.05};    // For hedges, and for the reads that are repeated although a node has answered.
+  RequestBudget spread_budget{0.005};  // For the replies that go backward because a pipeline has used several nodes.
+  OverloadControl overload;
   BufferLimiter buffers{options.buffer_limit_bytes};
   RequestPool requests;
   bool is_saturated = false;                // The thread has no CPU time to spare.
@@ -74,23 +77,23 @@ class SessionState : public BufferLimiter::Client {
   // True if a reply that is delivered now would wait in the router, behind earlier output.
   [[nodiscard]] virtual bool has_output_backlog() const = 0;
 
-  // For NOAUTH or Failure::kLoginRefused on `upstream`. Returns true if it says nothing about this session, because a
-  // node has accepted the same password since that connection's login.
-  bool is_rejection_outdated(const Upstream& upstream) {
-    if (upstream.get_login_time() >= login_time) return false;
-    UpstreamPool::close_logins_before(*account, login_time);
-    return true;
+  // The reply to `request` has not begun for `idle_time`.
+  void record_stall(RoutedRequest& request, Duration idle_time) {
+    const bool is_wait_long = idle_time >= kDefaultWaitTimeout && request.options.wait_timeout > kDefaultWaitTimeout;
+    if (is_wait_long && !std::exchange(request.is_wait_long, true)) schedule_advance();
   }
 
   RouterContext& context;
   Pipeline pipeline;
-  std::shared_ptr<Account> account;
+  std::shared_ptr<Account> account;  // Null without a login.
+  Protocol protocol = Protocol::kResp2;
   std::shared_ptr<ClientEntry> client_entry =
       context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
-  TimePoint login_time = kDistantPast;
+  uint64_t login_count = 0;
   Position position = 0;                // The highest in any delivered reply.
   TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.
   ReadWaits waits;
+  OverloadControl::Client admission;
 };
 
 inline constexpr std::string_view kNoAuthReply = "-NOAUTH Authentication required.\r\n";

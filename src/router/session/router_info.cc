@@ -27,13 +27,14 @@ constexpr auto kCounterFields = std::to_array<CounterField>({
     {"repeats_denied_total", &RouterCounters::budget_denials, "Hedges and repeats for which the budget had no token."},
     {"reads_overflowed_total", &RouterCounters::overflows, "Reads that bypassed two slow or busy preferred followers."},
     {"reads_refused_total", &RouterCounters::failed_reads, "Reads whose client got a refusal."},
+    {"reads_shed_total", &RouterCounters::shed_reads, "Reads that the router refused, because all nodes were full."},
     {"writes_total", &RouterCounters::writes, "Writes and transactions of clients."},
     {"writes_repeated_total", &RouterCounters::write_repeats, "Writes repeated after a refusal."},
     {"writes_indeterminate_total", &RouterCounters::indeterminate_writes,
      "INDETERMINATE replies of the router itself."},
     {"writes_unavailable_total", &RouterCounters::unavailable_writes, "Writes that the router itself refused."},
     {"ejections_total", &RouterCounters::ejections, "Ejections of a silent node, by each thread."},
-    {"upstreams_opened_total", &RouterCounters::opened_upstreams, "Connections opened to nodes, without probes."},
+    {"upstreams_opened_total", &RouterCounters::opened_upstreams, "Links opened to nodes."},
     {"upstreams_closed_total", &RouterCounters::closed_upstreams, "Those that were closed."},
     {"clients_evicted_total", &RouterCounters::evicted_clients, "Clients disconnected for --client-buffer-limit."},
     {"auth_failures_total", &RouterCounters::failed_logins, "Failed logins."},
@@ -43,6 +44,7 @@ std::string_view describe_state(const Backend& node) {
   if (!node.is_connected) return "unreachable";
   if (!node.is_verified()) return "unverified";
   if (node.is_alias) return "alias";
+  if (node.report.reader_count == 0) return "outdated";
   constexpr std::array kRankNames = {"local", "remote", "primary", "unready", "lagging", "ejected", "recovering"};
   return kRankNames[static_cast<size_t>(node.rank)];
 }

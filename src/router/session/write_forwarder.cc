@@ -71,10 +71,11 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
     if (sent_count_ > 0) return false;
     close_upstream();
   }
-  if (upstream_ == nullptr) upstream_ = &context_.upstreams.acquire_upstream(session_.account, *primary, *this);
+  if (upstream_ == nullptr)
+    upstream_ = &context_.upstreams.acquire_upstream(session_.account.get(), session_.protocol, *primary, *this);
   upstream_term_ = primary->report.term;
   // Every write that is sent to a paused primary becomes indeterminate.
-  if (context_.get_time() - primary->receive_time > kSuspiciousSilence) {
+  if (context_.get_time() - primary->receive_time > kSuspiciousSilence + primary->round_trip_time) {
     context_.directory.suspect_silence(*primary, context_.get_time());
   }
   const bool sets_term = std::exchange(upstream_->write_term, upstream_term_) != upstream_term_;
@@ -100,9 +101,9 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   reply = skip_lines(reply, attempt.reply_count - request.reply_count);  // That to CLIENT TERM.
   session_.pipeline.hold_reply(request, skip_lines(reply, request.acknowledged_count));
   const std::string_view result = skip_lines(reply, request.reply_count - 1);
-  request.summary = summarize_reply(result);
+  request.position = find_position(result);
   Backend& node = upstream.get_node();
-  node.position = std::max(node.position, request.summary.position.value_or(0));
+  node.position = std::max(node.position, request.position.value_or(0));
   if (is_error(result, "INDETERMINATE timeout") || is_error(result, "UNAVAILABLE timeout")) {
     timeout_time_ = context_.get_time();
   }
@@ -113,10 +114,10 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
     outage_start_time_.reset();
   }
   reply_time_ = context_.get_time();
-  if (is_role_refusal(result) || (is_error(result, "NOAUTH") && session_.is_rejection_outdated(upstream))) {
+  if (is_role_refusal(result) || (is_error(result, "NOAUTH") && upstream.has_login())) {
     request.state = RequestState::kRefused;
     ++refused_count_;
-  } else if (request.summary.position || is_error(result, "INDETERMINATE")) {
+  } else if (request.position || is_error(result, "INDETERMINATE")) {
     resolve_refusals(RequestState::kAnswered);
   }
 }
@@ -145,37 +146,32 @@ void WriteForwarder::resolve_refusals(RequestState state) {
   }
 }
 
-// The wait for a primary counts toward --write-timeout. After a failure, kPrimaryTimeout also limits the repetition,
-// but in a planned switchover that would make a write indeterminate.
-void WriteForwarder::handle_stall(Upstream& upstream) {
-  if (sent_count_ == 0 || !outage_start_time_) return;
-  const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  const Duration write_timeout = upstream.get_node().report.write_timeout + kWriteTimeoutMargin;
-  const Duration extension =
-      context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
-  if (context_.get_time() - extension >= first.outage_deadline) handle_failure(upstream, Failure::kTimeout);
-}
-
-void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {
+void WriteForwarder::handle_stall(Upstream& upstream, Duration idle_time) {
   if (sent_count_ == 0) return;
   const Backend& node = upstream.get_node();
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  if (silence > node.report.write_timeout + kWriteTimeoutMargin) {
-    upstream.close_idle_siblings();
-    handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
-  } else if (silence > kPrimaryTimeout && node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout) {
-    // The primary has lost the store, and other nodes have not.
+  const Duration write_timeout = node.report.write_timeout + kWriteTimeoutMargin;
+  // The wait for a primary counts toward --write-timeout. After a failure, kPrimaryTimeout also limits the repetition,
+  // but in a planned switchover that would make a write indeterminate.
+  const Duration extension =
+      context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
+  const bool is_outage_over_limit = outage_start_time_ && context_.get_time() - extension >= first.outage_deadline;
+  // The other nodes have not lost the store.
+  const bool has_lost_store = node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout;
+  if (is_outage_over_limit || (idle_time > kPrimaryTimeout && has_lost_store)) {
     handle_failure(upstream, Failure::kTimeout);
+  } else if (idle_time > write_timeout) {
+    handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
   }
 }
 
 void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kEjected && upstream.was_connected()) return;
   if (failure == Failure::kSuperseded && upstream_term_ >= context_.directory.get_term()) return;
-  // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
+  // After a timeout the stream stays open: if its replies do arrive, later writes can no longer overtake.
   const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
   if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
-  // A node closes a connection that sends much after its login has ended.
+  // A node closes a stream that sends much after its login has ended.
   const bool is_logged_out = upstream.has_received_noauth();
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
@@ -190,9 +186,10 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
                           : failure == Failure::kTimeout
                               ? "-INDETERMINATE the primary does not answer the router\r\n"
                               : "-INDETERMINATE the router lost its connection to the primary\r\n");
-    } else if (failure == Failure::kLoginRefused || (is_logged_out && !session_.is_rejection_outdated(upstream))) {
+    } else if (failure == Failure::kLoginRefused || (is_logged_out && !upstream.has_login())) {
       fail_write(request, kNoAuthReply);
-    } else if (upstream.was_connected() && !is_logged_out && ++request.loss_count >= kMaxLossCount) {
+    } else if (upstream.was_connected() && !is_logged_out &&
+               ++request.retry_counts[static_cast<size_t>(RetryCause::kLost)] >= kMaxLossCount) {
       context_.counters.unavailable_writes.increment();
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {
@@ -217,7 +214,7 @@ void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) 
 }
 
 void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
-  const Position position = request.summary.position.value_or(0);
+  const Position position = request.position.value_or(0);
   session_.position = std::max(session_.position, position);
   context_.delivered_positions.record_position(request.tenants, position);
   session_.pipeline.append_output(request.reply);

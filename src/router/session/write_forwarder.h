@@ -7,7 +7,7 @@ namespace fstore::router {
 // Forwards the writes and transactions of one session to the primary.
 //
 // Invariant: a write takes effect at most once, and never after a later write of its session. So they are in flight on
-// one connection at a time, and one is repeated only if the node has refused it and applied none of the later ones.
+// one stream at a time, and one is repeated only if the node has refused it and applied none of the later ones.
 // CLIENT TERM binds each to one term, since a delayed one can reach its node when that is the primary again.
 class WriteForwarder final : private Upstream::Owner {
  public:
@@ -27,8 +27,7 @@ class WriteForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
-  void handle_stall(Upstream& upstream) override;
-  void handle_silence(Upstream& upstream, Duration silence) override;
+  void handle_stall(Upstream& upstream, Duration idle_time) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);

@@ -32,10 +32,11 @@ enum class FrameType : uint8_t {
   // From the router. The id is a new handle, `number` the size of the user's name, and `bytes` the name and the
   // password. Streams can use the handle at once, and wait until the node has verified it.
   kLogin,
-  kAccept,  // The node has verified the handle.
-  kLogout,  // Ends a handle. From the node, `number` is a LogoutReason.
-  kPing,    // From the router. The node sends it back.
-  kDrain,   // The node is stopping, and closes each stream once it has answered its requests.
+  kAccept,        // The node has verified the handle.
+  kLogout,        // Ends a handle. From the node, `number` is a LogoutReason.
+  kPing,          // From the router. The node sends it back.
+  kDrain,         // The node is stopping, and closes each stream once it has answered its requests.
+  kShortenWaits,  // From the router. The stream's client may be gone, so its reads get at most the default WAIT.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

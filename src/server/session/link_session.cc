@@ -106,6 +106,9 @@ bool LinkSession::receive_frame(const Frame& frame) {
     case FrameType::kClose:
       if (Stream* stream = find_stream()) close_stream(*stream, std::nullopt);
       return true;
+    case FrameType::kShortenWaits:
+      if (Stream* stream = find_stream()) stream->session.notice_end_of_input();
+      return true;
     case FrameType::kLogin:
       if (frame.number > frame.bytes.size() || !logins_.try_emplace(frame.id).second) return false;
       tasks_.spawn(verify_login(frame.id, std::string(frame.bytes.substr(0, frame.number)),

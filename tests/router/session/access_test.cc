@@ -120,32 +120,34 @@ TEST_F(RouterLoginTest, RejectedLoginIsRepeatedAfterAnAttemptOnAPausedNode) {
   }
 }
 
-TEST_F(RouterLoginTest, ReadWaitsIfOnlyANodeThatRejectsTheLoginHasTheCheckpoint) {
-  send_commands("AUTH acme one\nROW.GET t k");
-  const Forwarded first = take_request();
-  send_reply(first, make_row_reply(10, "v", 100));
-  take_replies();
-  for (FakeNode& node : nodes_) node.report.checkpoint_id = 99;
-  FakeNode& rejecting_node = add_follower();
-  rejecting_node.rejects_logins = true;
-  rejecting_node.report.checkpoint_id = 100;
-  kill_node(*first.node);
-  run_for(2s);
+TEST_F(RouterLoginTest, EveryNodeVerifiesALoginBeforeItsFirstRequest) {
+  send_commands("AUTH acme one");
+  run_for(200ms);
+  for (const FakeNode& node : nodes_) EXPECT_GT(node.login_count, 0);
+}
 
-  for (int index = 0; index < 20; ++index) {
-    send_commands(fmt::format("ROW.GET t{} k WAIT 50", index));
-    size_t attempt_count = 0;
-    for (int elapsed_ms = 0; elapsed_ms < 100; ++elapsed_ms) {
-      for (const Forwarded& read : take_requests()) {
-        ++attempt_count;
-        send_reply(read, make_row_reply(10, "v", 99));
-      }
-      run_for(1ms);
-    }
-    ASSERT_LE(attempt_count, 1);
-    ASSERT_THAT(take_replies(), StartsWith("-BEHIND"));
+TEST_F(RouterLoginTest, RevocationLogsOutAnIdleClientUnlessThePasswordStillWorks) {
+  send_commands("AUTH acme one");
+  for (const std::string password : {"one", "changed"}) {
+    run_for(200ms);
+    change_password("acme", password);
+    run_for(200ms);
+    EXPECT_EQ(process_.clients.list_clients().front()->get_identity().user, password == "one" ? "acme" : "");
   }
-  EXPECT_GT(rejecting_node.login_count, 0);
+  send_commands("ROW.GET t k");
+  EXPECT_EQ(take_replies(), fmt::format("+OK\r\n{}", kNoAuthReply));
+}
+
+TEST_F(RouterLoginTest, NumberOfLinksIsIndependentOfClientsAndUsers) {
+  std::vector<std::shared_ptr<Peer>> clients;
+  for (int index = 0; index < 500; ++index) {
+    passwords_[std::to_string(index)] = "one";
+    send_commands(fmt::format("AUTH {} one\nROW.GET t{} k", index, index),
+                  clients.emplace_back(connect_client()).get());
+  }
+  run_for(200ms);
+  EXPECT_GE(take_requests().size(), clients.size());
+  for (const FakeNode& node : nodes_) EXPECT_EQ(list_links(node).size(), node.report.reader_count);
 }
 
 class RouterIdentityTest : public RouterTest {
@@ -306,10 +308,20 @@ TEST_F(RouterIdentityTest, AcceptsASuccessorOnlyFromAVerifiedNode) {
 TEST_F(RouterIdentityTest, ChecksTheNodeIdOnEveryConnection) {
   start_router();
   replace_with_copy(nodes_[0]);  // Before the next probe.
+  for (Peer* link : list_links(nodes_[0])) link->close_output();
+  run_for(0s);
   send_commands("ROW.PUT t k v");
   run_for(4s);
   EXPECT_THAT(take_requests(), IsEmpty());
   EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE"));
+}
+
+TEST_F(RouterIdentityTest, NodeWithoutLinksGetsNoRequests) {
+  nodes_[1].report.reader_count = 0;
+  start_router();
+  send_commands("INFO nodes");
+  EXPECT_THAT(take_replies(), testing::HasSubstr("node1:state=outdated"));
+  EXPECT_EQ(count_usable_nodes(), 2);
 }
 
 TEST_F(RouterIdentityTest, SilentVerifiedNodeDelaysTrustInASeed) {

@@ -51,7 +51,7 @@ class RouterBalancingTest : public RouterTest {
   void start_clients() {
     start_router();
     run_for(10s);  // The slow start ends.
-    clients_.resize(200);
+    clients_.resize(client_count_);
     for (Client& client : clients_) {
       client.peer = connect_client();
       client.peer->on_input = [this, &client] { record_replies(client); };
@@ -72,11 +72,23 @@ class RouterBalancingTest : public RouterTest {
     client.peer->send_bytes(fmt::format("ROW.GET {} k AFTER 0\n", draw_table_()));
   }
 
-  Outcome run_reads(Duration duration, const std::function<void()>& inject_fault = [] {}) {
-    const auto read_count = static_cast<size_t>(duration / kReadInterval);
+  // Each node serves its reads in order. The followers together serve `ratio` times the clients' rate.
+  void set_total_capacity(double ratio) {
+    const auto service_time = duration_cast<Duration>(kFollowerCount * read_interval_ / ratio);
+    get_latency_ = [this, service_time](const FakeNode& node) {
+      TimePoint& time = idle_times_[&node];
+      time = std::max(time, executor_.get_time()) + service_time;
+      return time - executor_.get_time();
+    };
+  }
+
+  // The outcome excludes `warmup`.
+  Outcome run_reads(Duration duration, const std::function<void()>& inject_fault = [] {}, Duration warmup = 0s) {
+    const auto read_count = static_cast<size_t>(duration / read_interval_);
     for (size_t index = 0; index < read_count; ++index) {
       send_read(index);
-      run_for(kReadInterval);
+      run_for(read_interval_);
+      if (index > 0 && std::cmp_equal(index, warmup / read_interval_)) outcome_ = {};
       if (index == 100) inject_fault();
     }
     EXPECT_TRUE(scheduler_.run_until(
@@ -85,6 +97,8 @@ class RouterBalancingTest : public RouterTest {
     return std::exchange(outcome_, {});
   }
 
+  Duration read_interval_ = kReadInterval;
+  size_t client_count_ = 200;
   std::mt19937_64 random_{1};
   FakeNode& victim_ = nodes_[1];
   std::function<std::string()> draw_table_ = [this] { return fmt::format("t{}", random_() % kTableCount); };
@@ -111,6 +125,7 @@ class RouterBalancingTest : public RouterTest {
 
   std::vector<Client> clients_;
   std::map<const FakeNode::Connection*, TimePoint> reply_times_;
+  std::map<const FakeNode*, TimePoint> idle_times_;
   Outcome outcome_;
 };
 
@@ -199,16 +214,46 @@ TEST_F(RouterBalancingTest, StallOfAllNodesDoesNotEndHedging) {
   EXPECT_EQ(run_reads(200ms).get_added_share(), 0);
 }
 
-TEST_F(RouterBalancingTest, OverflowOfAHotTableIsCapped) {
-  options_.routing.is_hedging_enabled = false;
-  get_latency_ = [](const FakeNode&) { return 5ms; };
+TEST_F(RouterBalancingTest, HotTableUsesTheCapacityOfAllFollowers) {
   start_clients();
   draw_table_ = [] { return "t0"; };
+  set_total_capacity(1 / 0.85);
+  run_reads(500ms);
   const Outcome outcome = run_reads(1s);
-  EXPECT_EQ(outcome.attempt_counts.size(), 3);
-  const size_t overflow_count =
-      std::ranges::min_element(outcome.attempt_counts, {}, [](const auto& entry) { return entry.second; })->second;
-  EXPECT_NEAR(overflow_count, 2000, 400);
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LT(outcome.get_p99(), 10ms);
+}
+
+TEST_F(RouterBalancingTest, ExcessLoadGoesToThePrimaryAndIsThenRefusedAtOnce) {
+  read_interval_ = 10us;
+  client_count_ = 100;
+  start_clients();
+  set_total_capacity(0.5);
+  Outcome outcome = run_reads(4s, [] {}, 2s);
+  const size_t served_count = outcome.latencies.size() - outcome.failure_count;
+  EXPECT_GT(served_count, outcome.latencies.size() / 2 * 9 / 10);
+  EXPECT_GT(outcome.attempt_counts[&nodes_[0]], served_count / 12);
+  EXPECT_LT(outcome.attempt_count, served_count * 21 / 20);
+  EXPECT_LT(outcome.get_p99(), 5ms);
+  EXPECT_LT(outcome.latencies.back(), 50ms);
+  set_total_capacity(2);
+  EXPECT_EQ(run_reads(1s, [] {}, 500ms).failure_count, 0);
+}
+
+TEST_F(RouterBalancingTest, LatencyOfTheStoreIsNoOverload) {
+  start_clients();
+  get_latency_ = [&](const FakeNode&) { return 20ms + random_() % 200 * 1ms; };
+  EXPECT_EQ(run_reads(3s).failure_count, 0);
+}
+
+TEST_F(RouterBalancingTest, FrequentCommitsRepeatFewPipelinedReads) {
+  client_count_ = 2;
+  start_clients();
+  get_latency_ = [&](const FakeNode&) { return 100us + random_() % 300 * 1us; };
+  get_reply_ = [&](const FakeNode&) { return make_row_reply(executor_.get_time().time_since_epoch() / 200us); };
+  const Outcome outcome = run_reads(3s);
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LT(outcome.get_added_share(), 0.02);
 }
 
 TEST_F(RouterBalancingTest, PrefersItsZoneAndAvoidsUnreadyAndLaggingNodes) {
@@ -287,13 +332,7 @@ TEST_F(RouterBalancingTest, OverloadIsNotMultiplied) {
 
 TEST_F(RouterBalancingTest, BacklogIsNotMultiplied) {
   start_clients();
-  // Each follower serves a third of its share, so the pipelines grow deep.
-  std::map<const FakeNode*, TimePoint> idle_times;
-  get_latency_ = [&](const FakeNode& node) {
-    TimePoint& time = idle_times[&node];
-    time = std::max(time, executor_.get_time()) + 3 * int{kFollowerCount} * kReadInterval;
-    return time - executor_.get_time();
-  };
+  set_total_capacity(1.0 / 3);
   EXPECT_LT(run_reads(2s).get_added_share(), 0.1);
 }
 
@@ -335,26 +374,6 @@ TEST(ReplyScannerTest, FindsTheEndOfAReplyHoweverItIsSplit) {
       EXPECT_TRUE(scanner.is_complete());
     }
   }
-}
-
-TEST_F(RouterTest, BusyClientsOfAFullPoolDoNotStarveOthers) {
-  options_.routing.max_upstream_count = 2;
-  start_router();
-  std::vector<std::shared_ptr<Peer>> writers;
-  while (writers.size() < 6) writers.push_back(connect_client());
-  on_request_ = [&](const Forwarded& request) {
-    executor_.start_timer(executor_.get_time() + 15ms, [request] {
-      request.connection->peer->send_bytes(request.text.starts_with("ROW.GET") ? make_row_reply(11) : ":10\r\n");
-    });
-  };
-  for (int step = 0; step < 100; ++step) {
-    for (const auto& writer : writers) {
-      if (step == 0 || !std::exchange(writer->input, {}).empty()) send_commands("ROW.PUT t k v", writer.get());
-    }
-    if (step == 10) send_commands("ROW.GET t k AFTER 11");
-    run_for(5ms);
-  }
-  EXPECT_EQ(take_replies(), make_row_reply(11));
 }
 
 }  // namespace

@@ -130,86 +130,13 @@ TEST_F(RouterTest, RepeatsAReplyThatHasAgedPastItsBound) {
   EXPECT_THAT(take_request_texts(), testing::Contains(EndsWith("MAXSTALE 1000")));
 }
 
-// The client has got checkpoint 100 from node 1. The nodes answer each read with their `checkpoint_ids_`.
-class RouterCheckpointTest : public RouterTest, public testing::WithParamInterface<bool> {
- protected:
-  RouterCheckpointTest() {
-    for (size_t index = 0; index < nodes_.size(); ++index) set_checkpoint(index, index == 1 ? 100 : 99);
-    start_router();
-    on_request_ = [this](const Forwarded& request) {
-      ++attempt_count_;
-      request.connection->peer->send_bytes(make_row_reply(10, "v", checkpoint_ids_[request.node->address]));
-    };
-    for (int index = 0; take_replies() != make_row_reply(10, "v", 100); ++index) {
-      send_commands(fmt::format("ROW.GET t{} k", index));
-    }
-    attempt_count_ = 0;
-  }
-
-  // Without the parameter, the router learns the checkpoint ids only from the replies to reads.
-  void set_checkpoint(size_t index, uint64_t checkpoint_id) {
-    checkpoint_ids_[nodes_[index].address] = checkpoint_id;
-    if (GetParam()) nodes_[index].report.checkpoint_id = checkpoint_id;
-  }
-
-  std::map<std::string, uint64_t> checkpoint_ids_;  // By address.
-  size_t attempt_count_ = 0;
-};
-
-TEST_P(RouterCheckpointTest, ReadsGoToANodeThatHasAdoptedTheCheckpoint) {
-  for (int index = 0; index < 100; ++index) {
-    send_commands(fmt::format("ROW.GET t{} k WAIT 0", index));
-    EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
-  }
-  EXPECT_LE(attempt_count_, GetParam() ? 100 : 101);
-}
-
-TEST_P(RouterCheckpointTest, ReadIsNotRepeatedOnlyOnAFailingNodeThatHasTheCheckpoint) {
-  on_request_ = [this, answer_read = on_request_](const Forwarded& request) {
-    request.node == &nodes_[1] ? request.connection->peer->close_output() : answer_read(request);
-  };
-  send_commands("ROW.GET t k");
-  run_for(100ms);
-  set_checkpoint(0, 100);
-  run_for(300ms);
-  EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
-  for (int index = 0; index < 20; ++index) {
-    send_commands(fmt::format("ROW.GET t{} k", index));
-    EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
+TEST_F(RouterReadTest, OlderCheckpointDelaysNoRead) {
+  for (const uint64_t checkpoint_id : {100, 99, 101}) {
+    send_commands("ROW.GET t k WAIT 0");
+    send_reply(take_request(), make_row_reply(10, "v", checkpoint_id));
+    EXPECT_EQ(take_replies(), make_row_reply(10, "v", checkpoint_id));
   }
 }
-
-TEST_P(RouterCheckpointTest, OwnAfterFailsNoReadIfThePrimaryHasAdoptedTheCheckpointSinceItsReport) {
-  on_request_ = [this](const Forwarded& request) {
-    const std::string read_reply = request.node == &nodes_[0] ? make_row_reply(11, "v", 100) : "-BEHIND\r\n";
-    request.connection->peer->send_bytes(request.text.starts_with("ROW.PUT") ? ":11\r\n" : read_reply);
-  };
-  send_commands("ROW.PUT t k v\nROW.GET t k WAIT 0");
-  EXPECT_EQ(take_replies(), ":11\r\n" + make_row_reply(11, "v", 100));
-}
-
-TEST_P(RouterCheckpointTest, ReadWaitsForTheAdoption) {
-  kill_node(nodes_[1]);
-  send_commands("ROW.GET t k");
-  run_for(500ms);
-  EXPECT_EQ(take_replies(), "");
-  set_checkpoint(2, 101);
-  run_for(GetParam() ? 30ms : 300ms);
-  EXPECT_EQ(take_replies(), make_row_reply(10, "v", 101));
-}
-
-TEST_P(RouterCheckpointTest, PipelineIsRefusedAfterOneWaitIfNoNodeAdoptsTheCheckpoint) {
-  kill_node(nodes_[1]);
-  send_commands("ROW.GET t a\nROW.GET t b");
-  run_for(990ms);
-  EXPECT_EQ(take_replies(), "");
-  run_for(30ms);
-  const std::string error = "-BEHIND no reachable node has adopted the checkpoint of this connection\r\n";
-  EXPECT_EQ(take_replies(), error + error);
-  EXPECT_LE(attempt_count_, GetParam() ? 2 : 24);
-}
-
-INSTANTIATE_TEST_SUITE_P(Reports, RouterCheckpointTest, testing::Bool());
 
 TEST_F(RouterReadTest, WaitLeavesAFollowerThatStartsToLag) {
   read_first_row();
@@ -301,17 +228,15 @@ TEST_F(RouterReadTest, ReplyOfAnAbandonedAttemptReachesNoOtherClient) {
   EXPECT_EQ(take_replies(), make_row_reply(10, "secret"));
 
   client_ = connect_client();
-  size_t reuse_count = 0;
+  EXPECT_FALSE(loser.connection->peer->is_open());
   for (int count = 0; count < 40; ++count) {
     if (count == 20) send_reply(loser, "ret\r\n");
     send_commands("ROW.GET t k AFTER 0");
     const Forwarded read = take_request();
-    if (read.connection == loser.connection) ++reuse_count;
-    EXPECT_TRUE(reuse_count == 0 || count >= 20);
+    EXPECT_NE(read.connection, loser.connection);
     send_reply(read, make_row_reply(10));
     EXPECT_EQ(take_replies(), make_row_reply(10));
   }
-  EXPECT_GT(reuse_count, 0);
 }
 
 TEST_F(RouterReadTest, ReadThatEndsEveryConnectionIsGivenUp) {
@@ -361,9 +286,7 @@ TEST_F(RouterReadTest, SnapshotHasItsOwnConnectionAndNoHedging) {
     send_reply(other_read, make_row_reply(11));
   }
   send_commands("SNAPSHOT.END");
-  const Forwarded end = take_request();
-  EXPECT_EQ(end.text, "SNAPSHOT.END");
-  EXPECT_EQ(end.connection, begin.connection);
+  EXPECT_FALSE(begin.connection->peer->is_open());
 }
 
 TEST_F(RouterReadTest, LostSnapshotIsExpiredUntilItsEnd) {
@@ -382,6 +305,7 @@ TEST_F(RouterReadTest, ConnectionOfAnAbandonedSnapshotIsClosed) {
   begin.node->is_paused = true;
   run_for(300ms);
   EXPECT_NE(take_request().node, begin.node);
+  resume_node(*begin.node);
   EXPECT_FALSE(begin.connection->peer->is_open());
 }
 

@@ -11,13 +11,12 @@ std::string format_topology(const FakeNode& node) {
       "*{}\r\n+node_id\r\n:{}\r\n+database_id\r\n+{}\r\n+term\r\n:{}\r\n+role\r\n+{}\r\n+zone\r\n+{}\r\n"
       "+serving\r\n:{:d}\r\n+ready\r\n:{:d}\r\n+draining\r\n:{:d}\r\n+applied_position\r\n:{}\r\n"
       "+staleness_ms\r\n:{}\r\n+primary_id\r\n:{}\r\n+primary_address\r\n+{}\r\n+followers\r\n*{}\r\n",
-      report.checkpoint_id ? 32 : 30, report.node_id, report.database_id, report.term,
-      report.is_primary ? "primary" : "follower", report.zone, report.is_serving, report.is_ready, report.is_draining,
-      report.position, to_milliseconds(report.staleness), report.primary_id, node.primary_address,
-      report.members.size());
+      34, report.node_id, report.database_id, report.term, report.is_primary ? "primary" : "follower", report.zone,
+      report.is_serving, report.is_ready, report.is_draining, report.position, to_milliseconds(report.staleness),
+      report.primary_id, node.primary_address, report.members.size());
   for (const auto& [id, address] : report.members) reply += fmt::format("*2\r\n:{}\r\n+{}\r\n", id, address);
   reply += fmt::format("+store_id\r\n+{:016x}\r\n+claim_id\r\n+{:016x}\r\n", report.store_id, report.claim_id);
-  if (report.checkpoint_id) reply += fmt::format("+checkpoint_id\r\n:{}\r\n", *report.checkpoint_id);
+  reply += fmt::format("+reader_count\r\n:{}\r\n+warm_percent\r\n:{}\r\n", report.reader_count, report.warm_percent);
   return reply;
 }
 
@@ -82,6 +81,48 @@ void Peer::deliver_bytes() {
   }
 }
 
+struct FakeNode::Link {
+  // Passes what the test sends on a stream's Peer to the socket, within the window.
+  struct Sender final : Stream::Handler {
+    Sender(Peer& link_socket, StreamId stream_id, Connection& stream_connection)
+        : socket(link_socket), id(stream_id), connection(stream_connection), stream(connection.peer->open_stream()) {
+      stream->set_handler(*this);
+    }
+
+    void receive_bytes(std::string_view bytes) override {
+      unsent += bytes;
+      while (const size_t byte_count = std::min({unsent.size(), credit_bytes, kMaxFrameBytes})) {
+        send_frame(socket, {FrameType::kData, id, 0, std::string_view(unsent).substr(0, byte_count)});
+        unsent.erase(0, byte_count);
+        credit_bytes -= byte_count;
+      }
+      stream->set_receiving(unsent.empty());
+    }
+    void handle_end_of_stream(const Error* /*failure*/) override {
+      send_frame(socket, {FrameType::kClose, id, received_bytes});
+    }
+
+    Peer& socket;
+    StreamId id;
+    Connection& connection;
+    std::unique_ptr<Stream> stream;
+    std::string unsent;
+    size_t credit_bytes = kInitialWindowBytes;
+    uint64_t received_bytes = 0;
+  };
+
+  static void send_frame(Peer& socket, const Frame& frame) {
+    std::string bytes;
+    append_frame(bytes, frame);
+    socket.send_bytes(bytes);
+  }
+
+  Peer& socket;
+  FrameReader reader;
+  std::map<StreamId, Sender> streams;
+  std::map<LoginHandle, std::string> users{{kAnonymousHandle, ""}};
+};
+
 std::string make_row_reply(Position position, std::string_view value, uint64_t checkpoint_id) {
   return fmt::format("*3\r\n:{}\r\n:{}\r\n${}\r\n{}\r\n", position, checkpoint_id, value.size(), value);
 }
@@ -92,8 +133,12 @@ RouterTest::RouterTest() {
 
 FakeNode& RouterTest::add_follower() {
   FakeNode& node = nodes_.emplace_back(fmt::format("host{}:7400", nodes_.size()));
-  node.report = {
-      .node_id = 100 + nodes_.size(), .database_id = "shop", .is_serving = true, .is_ready = true, .position = 10};
+  node.report = {.node_id = 100 + nodes_.size(),
+                 .database_id = "shop",
+                 .is_serving = true,
+                 .is_ready = true,
+                 .position = 10,
+                 .reader_count = 2};
   set_primary(0, 1);
   return node;
 }
@@ -128,7 +173,9 @@ std::shared_ptr<Peer> RouterTest::connect_client() {
 
 void RouterTest::kill_node(FakeNode& node) {
   node.is_listening = false;
-  for (const FakeNode::Connection& connection : node.connections) connection.peer->close_output();
+  for (const FakeNode::Connection& connection : node.connections) {
+    if (!connection.is_stream) connection.peer->close_output();
+  }
   run_for(0s);
 }
 
@@ -136,15 +183,39 @@ void RouterTest::set_position(Position position) {
   for (FakeNode& node : nodes_) node.report.position = position;
 }
 
-void RouterTest::drop_pooled_connections() {
+void RouterTest::drop_links() {
   for (FakeNode& node : nodes_) {
-    for (FakeNode::Connection& connection : node.connections) connection.is_dropped = connection.report_count == 1;
+    for (FakeNode::Connection& connection : node.connections) connection.is_dropped = connection.link != nullptr;
   }
+}
+
+void RouterTest::change_password(const std::string& user, const std::string& password) {
+  passwords_[user] = password;
+  for (const FakeNode& node : nodes_) {
+    for (const FakeNode::Connection& connection : node.connections) {
+      if (!connection.link) continue;
+      std::erase_if(connection.link->users, [&](const auto& entry) {
+        const Frame frame{FrameType::kLogout, entry.first, fmt::underlying(LogoutReason::kRevoked)};
+        if (entry.second == user) FakeNode::Link::send_frame(*connection.peer, frame);
+        return entry.second == user;
+      });
+    }
+  }
+  run_for(0s);
+}
+
+std::vector<Peer*> RouterTest::list_links(const FakeNode& node) {
+  std::vector<Peer*> links;
+  for (const FakeNode::Connection& connection : node.connections) {
+    if (connection.link && connection.peer->is_open()) links.push_back(connection.peer.get());
+  }
+  return links;
 }
 
 void RouterTest::resume_node(FakeNode& node) {
   node.is_paused = false;
-  for (FakeNode::Connection& connection : node.connections) execute_commands(node, connection);
+  // A link adds its streams.
+  for (size_t index = 0; index < node.connections.size(); ++index) execute_commands(node, node.connections[index]);
   run_for(0s);
 }
 
@@ -194,17 +265,69 @@ Task<Result<std::unique_ptr<Stream>>> RouterTest::connect(std::string address, T
   co_return connection.peer->open_stream();
 }
 
+void RouterTest::receive_frame(FakeNode& node, FakeNode::Link& link, const Frame& frame) {
+  const auto send_frame = [&](const Frame& reply) { FakeNode::Link::send_frame(link.socket, reply); };
+  if (frame.type == FrameType::kPing) return send_frame(frame);
+  if (frame.type == FrameType::kLogout) return void(link.users.erase(frame.id));
+  if (frame.type == FrameType::kLogin) {
+    ++node.login_count;
+    const std::string user(frame.bytes.substr(0, frame.number));
+    const bool is_accepted = !node.rejects_logins && passwords_[user] == frame.bytes.substr(frame.number);
+    if (is_accepted) link.users[frame.id] = user;
+    return send_frame({is_accepted ? FrameType::kAccept : FrameType::kLogout, frame.id});
+  }
+  if (frame.type == FrameType::kOpen) {
+    FakeNode::Connection& connection = node.connections.emplace_back(std::make_shared<Peer>(executor_));
+    connection.is_stream = true;
+    link.streams.try_emplace(frame.id, link.socket, frame.id, connection);
+  }
+  const auto entry = link.streams.find(frame.id);
+  if (entry == link.streams.end()) return;
+  FakeNode::Link::Sender& stream = entry->second;
+  if (frame.type == FrameType::kData) {
+    stream.received_bytes += frame.bytes.size();
+    send_frame({FrameType::kWindow, frame.id, frame.bytes.size()});
+    stream.connection.peer->input += frame.bytes;
+    execute_commands(node, stream.connection);
+  } else if (frame.type == FrameType::kWindow) {
+    stream.credit_bytes += frame.number;
+    stream.receive_bytes({});
+  } else if (frame.type == FrameType::kShortenWaits) {
+    on_request_({&node, &stream.connection, "(shorten waits)"});
+  } else if (frame.type == FrameType::kClose) {
+    link.streams.erase(entry);
+  } else if (const auto user = link.users.find(StreamBinding::decode(frame.number).handle); user != link.users.end()) {
+    stream.connection.user = user->second;
+    stream.connection.write_term.clear();
+  } else {
+    send_frame({FrameType::kRefuse, frame.id, stream.received_bytes});
+    link.streams.erase(entry);
+  }
+}
+
 void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connection) {
   if (node.is_paused || connection.is_dropped) return;
   Peer& peer = *connection.peer;
-  const std::string bytes = std::exchange(peer.input, {});
+  if (!connection.link && !peer.input.ends_with('\n')) return;
+  const std::string bytes = std::exchange(connection.unparsed_input, {}) + std::exchange(peer.input, {});
+  if (const std::shared_ptr<FakeNode::Link> link = connection.link) {
+    link->reader.set_input(bytes);
+    while (const std::optional<Frame> frame = link->reader.read_frame()) receive_frame(node, *link, *frame);
+    return;
+  }
   std::vector<std::string_view> arguments;
   for (std::string_view input = bytes; !input.empty();) {
     const ParseResult parsed = RequestParser().parse_request(input, arguments);
+    if (parsed.outcome == ParseResult::Outcome::kIncomplete) {
+      connection.unparsed_input = input;
+      return;
+    }
     FSTORE_CHECK(parsed.outcome == ParseResult::Outcome::kRequest);
     input.remove_prefix(parsed.byte_count);
-    if (arguments[0] == "TOPOLOGY") ++connection.report_count;
-    if (arguments[0] == "TOPOLOGY" && node.report_delay > 0s) {
+    if (arguments[0] == "LINK") {
+      if (arguments[1] == std::to_string(node.report.node_id)) connection.link = std::make_shared<FakeNode::Link>(peer);
+      peer.send_bytes(connection.link ? "+OK\r\n" : "-ERR\r\n");
+    } else if (arguments[0] == "TOPOLOGY" && node.report_delay > 0s) {
       executor_.start_timer(executor_.get_time() + node.report_delay, [&] { peer.send_bytes(format_topology(node)); });
     } else if (arguments[0] == "TOPOLOGY") {
       peer.send_bytes(format_topology(node));

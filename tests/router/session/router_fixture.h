@@ -47,13 +47,17 @@ class Peer : public std::enable_shared_from_this<Peer> {
   bool is_end_pending_ = false;
 };
 
-// It answers TOPOLOGY, PING, AUTH and CLIENT TERM itself.
+// It answers TOPOLOGY, PING, AUTH, LINK and CLIENT TERM itself.
 struct FakeNode {
+  struct Link;
+  // A socket, or a stream of a link.
   struct Connection {
     std::shared_ptr<Peer> peer;
     std::string user;
     std::string write_term;
-    size_t report_count = 0;
+    std::string unparsed_input;
+    bool is_stream = false;
+    std::shared_ptr<Link> link;  // Of a socket that has sent LINK.
     bool is_dropped = false;
   };
 
@@ -90,8 +94,12 @@ class RouterTest : public testing::Test, private StreamTransport {
   void set_primary(size_t index, Term term);
   void kill_node(FakeNode& node);
   void set_position(Position position);
-  // The router's open connections, other than those of its probes, deliver no further request.
-  void drop_pooled_connections();
+  // The router's open links deliver no further request.
+  void drop_links();
+  // The nodes revoke the handles of `user`.
+  void change_password(const std::string& user, const std::string& password);
+  // The sockets of the open links to `node`.
+  static std::vector<Peer*> list_links(const FakeNode& node);
   void resume_node(FakeNode& node);
 
   // These two run the router until it is idle, without advancing the time. `commands` are inline, one per line.
@@ -127,6 +135,7 @@ class RouterTest : public testing::Test, private StreamTransport {
  private:
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) override;
   void execute_commands(FakeNode& node, FakeNode::Connection& connection);
+  void receive_frame(FakeNode& node, FakeNode::Link& link, const Frame& frame);
 
   std::vector<Forwarded> requests_;
 };

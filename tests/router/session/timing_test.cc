@@ -200,7 +200,7 @@ TEST_F(RouterTimingTest, LargeWriteHasTheSameTimeout) {
 TEST_F(RouterTimingTest, ReadLeavesSilentPooledConnections) {
   for (int count = 0; count < 100; ++count) read_first_row();
   run_for(1s);
-  drop_pooled_connections();
+  drop_links();
   send_commands("SNAPSHOT.BEGIN");
   run_for(8s);
   send_reply(take_request(), make_row_reply(10, "OK"));
@@ -209,7 +209,7 @@ TEST_F(RouterTimingTest, ReadLeavesSilentPooledConnections) {
 
 TEST_F(RouterTimingTest, SnapshotOnASilentConnectionExpires) {
   begin_snapshot();
-  drop_pooled_connections();
+  drop_links();
   send_commands("ROW.COUNT t");
   run_for(3200ms);
   EXPECT_THAT(take_replies(), StartsWith("-EXPIRED"));
@@ -218,29 +218,21 @@ TEST_F(RouterTimingTest, SnapshotOnASilentConnectionExpires) {
 TEST_F(RouterTimingTest, SnapshotDoesNotExpireWhileAnAttemptWaits) {
   begin_snapshot();
   send_commands("ROW.GET t k LATEST WAIT 45000");
-  for (const Duration wait_timeout : {1s, 1s, 2s, 4s, 8s}) {
-    const Forwarded read = take_request();
-    run_for(wait_timeout);
-    send_reply(read, "-STALE\r\n");
-  }
   const Forwarded read = take_request();
-  run_for(15s);
+  run_for(44s);
   ASSERT_EQ(take_replies(), "");
   send_reply(read, make_row_reply(10));
   EXPECT_EQ(take_replies(), make_row_reply(10));
 }
 
-TEST_F(RouterTimingTest, SnapshotReadsBehindARefusalArePipelinedAfterTheFirstSuccess) {
-  read_first_row();
-  std::string commands = "SNAPSHOT.BEGIN\nROW.GET t k MAXSTALE 1 WAIT 0\nSNAPSHOT.END\nSNAPSHOT.BEGIN\n";
-  for (int count = 0; count < 10; ++count) commands += "ROW.GET t k MAXSTALE 60000\n";
+TEST_F(RouterTimingTest, SnapshotReadsBehindARefusalArePipelined) {
+  std::string commands = "ROW.GET t k AFTER 99 WAIT 0\nSNAPSHOT.BEGIN\n";
+  for (int count = 0; count < 10; ++count) commands += "ROW.GET t k LATEST WAIT 2000\n";
   send_commands(commands);
-  send_reply(take_request(), make_row_reply(10, "OK"));
   run_for(1ms);
-  send_reply(take_request(), "-STALE\r\n");
-  send_reply(take_requests().back(), make_row_reply(10, "OK"));
-  send_reply(take_request(), make_row_reply(10));
-  EXPECT_EQ(take_requests().size(), 9);
+  send_reply(take_request(), "-BEHIND\r\n");
+  send_reply(take_request(), make_row_reply(10, "OK"));
+  EXPECT_EQ(take_requests().size(), 10);
 }
 
 TEST_F(RouterTimingTest, LongReadFinishes) {
@@ -317,13 +309,12 @@ TEST_F(RouterTimingTest, EndOfInputBehindABacklogShortensAWait) {
 TEST_F(RouterTimingTest, EndOfInputShortensAWaitInASnapshot) {
   begin_snapshot();
   send_commands("ROW.GET t k MAXSTALE 0 WAIT 25000");
-  for (int seconds = 0; seconds < 3; ++seconds) {
-    const Forwarded read = take_request();
-    EXPECT_THAT(read.text, EndsWith("MAXSTALE 0"));
-    if (seconds == 2) client_->close_output();
-    run_for(1s);
-    send_reply(read, "-STALE\r\n");
-  }
+  const Forwarded read = take_request();
+  run_for(2s);
+  client_->close_output();
+  run_for(0s);
+  EXPECT_EQ(take_request().text, "(shorten waits)");
+  send_reply(read, "-STALE\r\n");
   EXPECT_EQ(take_replies(), "-STALE\r\n");
 }
 
@@ -339,18 +330,6 @@ TEST_F(RouterTimingTest, RepeatsAPageFailureOutsideTheBudget) {
     send_commands(commands);
     ASSERT_EQ(take_replies().size(), 500 * make_row_reply(10).size());
   }
-}
-
-TEST_F(RouterTimingTest, ConnectionThatANodeMayHaveMarkedIsNotReused) {
-  for (int count = 0; count < 5; ++count) {
-    send_commands("ROW.GET t k");
-    run_for(200ms);
-  }
-  const std::vector<Forwarded> reads = take_requests();
-  for (const Forwarded& read : reads) {
-    send_reply(read, &read == &reads.back() ? "-UNAVAILABLE the node is overloaded\r\n" : make_row_reply(10));
-  }
-  EXPECT_FALSE(reads.front().connection->peer->is_open());
 }
 
 TEST_F(RouterTimingTest, ClosingSessionDiscardsInputUntilTheClientReads) {

@@ -254,12 +254,24 @@ TEST_F(RouterWriteTest, WriteWhoseEndWasNotTransmittedIsRepeated) {
   send_commands("ROW.PUT t k 1");
   const Forwarded write = take_request();
   send_reply(write, ":11\r\n");
-  write.connection->peer->set_reading(false);
+  for (Peer* link : list_links(nodes_[0])) link->set_reading(false);
   send_commands("ROW.PUT t k 2");
   set_primary(1, 2);
   kill_node(nodes_[0]);
   run_for(100ms);
   EXPECT_EQ(take_replies(), ":11\r\n");
+  EXPECT_EQ(take_request().node, &nodes_[1]);
+}
+
+TEST_F(RouterWriteTest, WriteThatTheNodeReportsAsNotExecutedIsRepeated) {
+  nodes_[0].is_paused = true;
+  send_commands("ROW.PUT t k 1");
+  std::string frame;
+  append_frame(frame, {FrameType::kClose, 1, 0});
+  for (Peer* link : list_links(nodes_[0])) link->send_bytes(frame);
+  set_primary(1, 2);
+  run_for(100ms);
+  EXPECT_EQ(take_replies(), "");
   EXPECT_EQ(take_request().node, &nodes_[1]);
 }
 
