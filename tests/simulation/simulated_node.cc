@@ -22,7 +22,9 @@ struct SimulatedNode::Process {
                                 nullptr,
                                 {&get_executor(ExecutorRole::kWorker)},
                                 machine.hot_page_disk_.get(),
-                                machine.hot_page_options_}),
+                                machine.hot_page_options_,
+                                {},
+                                {.compaction = {&get_executor(ExecutorRole::kCompaction)}}}),
         context(node, machine.session_options_),
         worker(context, get_executor(ExecutorRole::kWorker)) {}
 

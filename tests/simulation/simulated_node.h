@@ -11,8 +11,8 @@
 namespace fstore::simulation {
 
 // The threads of a node's process. kWorker runs the client sessions.
-enum class ExecutorRole : uint8_t { kControl, kFetch, kAdoption, kCheckpoint, kWorker };
-inline constexpr size_t kExecutorRoleCount = 5;
+enum class ExecutorRole : uint8_t { kControl, kFetch, kAdoption, kCheckpoint, kWorker, kCompaction };
+inline constexpr size_t kExecutorRoleCount = 6;
 
 // A machine that runs one production Node at a time. Only its disk and its view of the store survive a crash.
 class SimulatedNode {

@@ -56,6 +56,7 @@ ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
   checkpoint.layout.page_bytes = random.draw_scaled(200, 2 * kKiB);
   checkpoint.layout.max_run_count = random.draw_integer(1, 4);
   checkpoint.layout.merge_threshold_bytes = random.draw_chance(0.2) ? 0 : random.draw_scaled(256, 16 * kKiB);
+  checkpoint.layout.max_absorbed_bytes = random.draw_scaled(16, 16 * kKiB);
   if (random.draw_chance(0.2)) {  // Merges take several steps, and fall behind.
     checkpoint.pack_bytes = random.draw_scaled(32, 256);
     checkpoint.layout.page_bytes = 200;

@@ -23,8 +23,8 @@ class TestImport final : private PageSink {
     if (rows.empty()) return table;
     PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
     pack_ = PackBuilder(get_first_import_pack(import_) + contents_.packs.size());
-    table.base =
-        merge_into_base({}, rows, {.page_bytes = static_cast<uint32_t>(page_bytes_), .format = format_}, loader, *this);
+    table.base = merge_into_tree({}, TreeKind::kBase, rows,
+                                 {.page_bytes = static_cast<uint32_t>(page_bytes_), .format = format_}, loader, *this);
     const auto byte_count = static_cast<uint32_t>(pack_.get_byte_count());
     const PackId pack = contents_.packs.emplace_back(pack_.get_id(), byte_count, byte_count).pack;
     FSTORE_CHECK(bucket_.put_object({get_pack_key(pack), std::move(pack_).finish_pack()}));

@@ -65,6 +65,11 @@ std::string format_status(const boost::json::object& report) {
                       {"STORE-GET", "store_get_p99_us"},
                       {"STORE-PUT", "store_put_p99_us"}});
   text += format_log_nodes(report.at("log").get_object());
+  add_table("merges", {{"UNMERGED", "pending_bytes"},
+                       {"BACKLOG", "backlog_bytes"},
+                       {"LIMITED-TABLES", "limited_table_count"},
+                       {"MAX-RUNS", "max_run_count"},
+                       {"MERGED/S", "input_bytes_per_second"}});
   add_table("zones", {{"ZONE", "zone"},
                       {"DISKS", "disk_count"},
                       {"CONNECTED", "connected_disk_count"},

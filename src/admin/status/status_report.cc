@@ -156,6 +156,7 @@ class StatusBuilder {
             {"checkpoint_id", sample_.root ? json::value(sample_.root->checkpoint.id) : nullptr},
             {"nodes", std::move(nodes)},
             {"log", std::move(log.summary)},
+            {"merges", describe_merges()},
             {"zones", describe_zones()},
             {"tenants", list_busiest_tenants(members)},
             {"problems", std::move(problems_)}};
@@ -217,6 +218,20 @@ class StatusBuilder {
     HistogramCounts counts;
     for (const auto& [address, interval] : intervals_) counts += interval.get_peer_durations(peer_address);
     return counts;
+  }
+
+  // Empty unless the primary has runs to merge.
+  [[nodiscard]] json::array describe_merges() const {
+    if (!has_primary_ || recorded_primary_->get_number("merge_pending_bytes").value_or(0) == 0) return {};
+    const NodeSample& primary = *recorded_primary_;
+    json::array merges;
+    merges.emplace_back(json::object{
+        {"pending_bytes", to_json(primary.get_number("merge_pending_bytes"))},
+        {"backlog_bytes", to_json(primary.get_number("merge_backlog_bytes"))},
+        {"limited_table_count", to_json(primary.get_number("merge_limited_tables"))},
+        {"max_run_count", to_json(primary.get_number("merge_max_runs"))},
+        {"input_bytes_per_second", to_json(intervals_.at(primary_address_).get_rate("merge_input_bytes_total"))}});
+    return merges;
   }
 
   // The nodes of a zone agree, except for those that are starting or cut off, and report less.

@@ -13,7 +13,7 @@ constexpr size_t kMaxRequestCount = 128;
 constexpr size_t kMaxFailingPackRequestCount = 8;
 }  // namespace
 
-Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader) {
+Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader, PageCache::Admission admission) {
   std::vector<PackRange> ranges = coalesce_pages(loader.take_missing_pages(), kDefaultMaxGapBytes);
   std::deque<Future<PageFetcher::Pages>> fetches;
   for (auto range = ranges.begin(); range != ranges.end() || !fetches.empty();) {
@@ -24,7 +24,7 @@ Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader) {
         co_return make_error(ErrorCode::kUnavailable, "earlier reads of {} have failed", get_pack_key(pack));
       }
       TaskGroup& requests = is_pack_failing(pack) ? failing_pack_requests_ : requests_;
-      fetches.push_back(requests.spawn(fetch_range(std::move(range++->pages))));
+      fetches.push_back(requests.spawn(fetch_range(std::move(range++->pages), admission)));
       continue;
     }
     PageFetcher::Pages pages = co_await fetches.front();
@@ -35,8 +35,9 @@ Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader) {
   co_return Status();
 }
 
-Task<PageFetcher::Pages> BackgroundReader::fetch_range(std::vector<PageReference> pages) {
-  PageFetcher::Pages fetched = co_await fetcher_.fetch_pages(pages, Priority::kBackground);
+Task<PageFetcher::Pages> BackgroundReader::fetch_range(std::vector<PageReference> pages,
+                                                       PageCache::Admission admission) {
+  PageFetcher::Pages fetched = co_await fetcher_.fetch_pages(pages, Priority::kBackground, admission);
   if (!fetched && is_transient_read_error(fetched.error())) report_failed_read(pages);
   co_return fetched;
 }

@@ -17,7 +17,8 @@ class BackgroundReader {
   explicit BackgroundReader(PageFetcher& fetcher) : fetcher_(fetcher) {}
 
   // As PageLoader::fetch_missing_pages().
-  Task<Status> fetch_missing_pages(PageLoader& loader);
+  Task<Status> fetch_missing_pages(PageLoader& loader,
+                                   PageCache::Admission admission = PageCache::Admission::kProbation);
   Task<> wait_for_capacity();
 
   // Each of their packs counts as failing until a retry of its `pages` succeeds or gets a definite error.
@@ -25,7 +26,7 @@ class BackgroundReader {
   [[nodiscard]] bool is_pack_failing(PackId pack) const { return failing_packs_.contains(pack); }
 
  private:
-  Task<PageFetcher::Pages> fetch_range(std::vector<PageReference> pages);
+  Task<PageFetcher::Pages> fetch_range(std::vector<PageReference> pages, PageCache::Admission admission);
   Task<> retry_failed_read(std::vector<PageReference> pages);
 
   PageFetcher& fetcher_;

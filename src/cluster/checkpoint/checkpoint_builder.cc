@@ -1,9 +1,9 @@
 #include "cluster/checkpoint/checkpoint_builder.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "engine/table/table_relocation.h"
-#include "engine/table/table_update.h"
 #include "engine/table/tree_walker.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
@@ -27,32 +27,35 @@ constexpr Duration kReadTimeoutPerMiB = 500ms;
 constexpr size_t kFetchBudgetPackCount = 8;
 constexpr size_t kMaxMergePackCount = 4;
 constexpr size_t kMergeBudgetPackCount = 8;
-// Reading this multiple of the merged bytes is in proportion, since runs merge at a quarter of a small base.
-constexpr size_t kProportionalInputFactor = 4;
+// Bounds the memory of the pages that are built but not yet in a pack.
+constexpr size_t kPendingFlushesPerWorker = 8;
 // Of each table, for PackGroup::kMediumLived.
 constexpr size_t kOldRunCount = 2;
 
 }  // namespace
 
-class CheckpointBuilder::TableSink final : public RelocationSink {
+class CheckpointBuilder::TableSink final : public PackSink {
  public:
   TableSink(CheckpointBuilder& builder, TableId table, PageLoader& loader)
       : builder_(builder), loader_(loader), pages_{table} {}
 
   void set_writes_new_run(bool writes_new_run) { writes_new_run_ = writes_new_run; }
   void begin_relocation() { written_ = &pages_.relocated; }
+  void set_source_runs(RunRange runs) { pages_.source_runs = runs; }
   TablePages finish_table() { return std::move(pages_); }
 
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     FSTORE_CHECK(is_valid_page(bytes));
-    const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
+    const PagePointer page = CachedPage::create({builder_.packs_.allocate_page_id(), compute_hash(bytes)}, bytes);
     loader_.pin_page(page);
     // The next checkpoints read short-lived pages again to merge them.
     builder_.context_.fetcher.get_cache().insert_page(
         page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
-    const StoredPage stored = builder_.packs_.encode_page(bytes);
-    if (stored.saved_bytes > 0) record_rare_branch("page compressed");
-    return written_->emplace_back(append_page(page->get_key(), stored, lifetime));
+    return append_page(page->get_key(), builder_.packs_.encode_page(bytes), lifetime);
+  }
+
+  PageReference append_page(const PageKey& key, const StoredPage& page, PageLifetime lifetime) override {
+    return written_->emplace_back(append_to_pack(key, page, lifetime));
   }
 
   void release_page(const PageReference& reference) override {
@@ -65,11 +68,11 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     if (!page) return reference;
     record_rare_branch("page relocated");
     builder_.release_pack_bytes(reference.pack, reference.length);
-    return append_page(reference.key, *page, lifetime);
+    return append_to_pack(reference.key, *page, lifetime);
   }
 
  private:
-  PageReference append_page(const PageKey& key, const StoredPage& page, PageLifetime lifetime) {
+  PageReference append_to_pack(const PageKey& key, const StoredPage& page, PageLifetime lifetime) {
     PackGroup group = lifetime == PageLifetime::kLong ? PackGroup::kLongLived : PackGroup::kMediumLived;
     if (writes_new_run_) group = PackGroup::kShortLived;
     const PageReference reference = builder_.packs_.append_page(pages_.table, key, page, group);
@@ -94,123 +97,96 @@ class CheckpointBuilder::TableWriter {
         table_(table),
         loader_(builder.take_loader(table)),
         sink_(builder, table, loader_),
-        step_sink_(builder, table, loader_),
         reservation_(builder.fetch_budget_) {}
 
   Task<> add_rows(TableDescriptor& descriptor) {
-    std::vector<Row> rows = collect_table_rows(builder_.memtables_, table_);
-    if (rows.empty()) co_return;
-    co_await builder_.packs_.wait_for_capacity();
-    if (try_merge_rows(descriptor, rows)) co_return;
+    const auto run_count = static_cast<uint32_t>(descriptor.runs.size());
+    const auto flush = std::make_shared<TableFlush>(
+        builder_.flush_inputs_, table_, descriptor,
+        builder_.backlog_ != nullptr ? builder_.backlog_->get_reserved_run_count(table_) : 0, builder_.context_.fetcher,
+        builder_.packs_.create_staged_pages());
     // One damaged page neither stops the checkpoints of the whole database nor lets the runs of its table accumulate:
-    // the runs from the newest unreadable one on are left as they are. The update of no runs needs no input.
-    for (auto end = descriptor.runs.end();; --end) {
-      TableUpdate update({descriptor.base, {descriptor.runs.begin(), end}}, rows, builder_.page_list_.layout, loader_,
-                         TableUpdate::Scope::kRunsOnly);
-      if (!co_await load_inputs(loader_, [&] { return update.load_inputs(); })) {
-        record_rare_branch("run written because a page is unreadable");
-        continue;
-      }
-      co_await builder_.packs_.wait_for_capacity();
-      sink_.set_writes_new_run(update.get_kept_run_count() >= kOldRunCount);
-      std::vector<Tree> runs = update.write_pages(sink_).runs;
-      sink_.set_writes_new_run(false);
-      runs.insert(runs.end(), end, descriptor.runs.end());
-      descriptor.runs = std::move(runs);
-      co_return;
+    // the runs from the newest unreadable one on are left as they are.
+    while (!co_await try_stage_pages(flush)) {
+      if (co_await fetch_inputs(flush->get_loader())) continue;
+      record_rare_branch("run written because a page is unreadable");
+      flush->reserve_next_run();
     }
+    sink_.set_source_runs({static_cast<uint32_t>(flush->get_reserved_run_count()), run_count});
+    sink_.set_writes_new_run(flush->get_kept_run_count() >= kOldRunCount);
+    descriptor = flush->install_pages(sink_);
+    sink_.set_writes_new_run(false);
   }
 
-  Task<> write_merge_step(TableDescriptor& descriptor, MergeBacklog& backlog) {
-    const std::unique_ptr<MergeBacklog::Step> step = backlog.take_loaded_step(table_, descriptor);
-    if (!step) co_return;
-    // Only interior pages that were relocated since the step was loaded can be missing. The backlog then loads it
-    // again.
-    if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) co_return;
-    co_await builder_.packs_.wait_for_capacity();
-    step->merge.write_pages(descriptor, step_sink_);
-    const MergeProgress& progress = step->merge.get_progress();
-    if (progress.row_count == 0) co_return backlog.finish_oldest_run(table_);
-    record_rare_branch("merge in several steps");
-    backlog.set_progress(table_, progress);
+  void install_merge_steps(TableDescriptor& descriptor, MergeBacklog& backlog) {
+    while (true) {
+      TableSink sink(builder_, table_, loader_);
+      const std::optional<RunRange> source_runs = backlog.install_step(table_, descriptor, sink);
+      if (!source_runs) return;
+      sink.set_source_runs(*source_runs);
+      step_pages_.push_back(sink.finish_table());
+    }
   }
 
   Task<> relocate_pages(TableDescriptor& descriptor, const RelocatedPages& pages) {
     sink_.begin_relocation();
     TableRelocation relocation(descriptor, pages, loader_);
-    if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;
+    while (!relocation.load_inputs()) {
+      if (!co_await fetch_inputs(loader_)) co_return;
+    }
     co_await builder_.packs_.wait_for_capacity();
     descriptor = relocation.write_pages(sink_);
   }
 
   void append_page_lists(std::vector<TablePages>& tables) {
     tables.push_back(sink_.finish_table());
-    if (TablePages step = step_sink_.finish_table(); !step.updated.empty() || !step.obsolete.empty()) {
-      tables.push_back(std::move(step));
-    }
+    std::ranges::move(step_pages_, std::back_inserter(tables));
   }
 
  private:
-  // Merges `rows` and all runs into the base if that is due, its inputs are in memory, and they are within the budget.
-  bool try_merge_rows(TableDescriptor& descriptor, const std::vector<Row>& rows) {
-    const TableLayout& layout = builder_.page_list_.layout;
-    PageLoader loader(builder_.context_.fetcher, PageLoader::Mode::kBackground);
-    TableUpdate update(descriptor, rows, layout, loader);
-    if (!update.merges_into_base()) return false;
-    const size_t run_bytes = count_run_bytes(descriptor);
-    const size_t proportional_bytes = kProportionalInputFactor * (update.get_new_row_bytes() + run_bytes);
-    const size_t max_bytes = std::min(proportional_bytes + builder_.merge_budget_bytes_,
-                                      kMaxMergePackCount * builder_.packs_.get_pack_bytes());
-    // A large backlog is not read again in every checkpoint.
-    const bool has_large_backlog =
-        run_bytes > kProportionalInputFactor * (update.get_new_row_bytes() + layout.merge_threshold_bytes);
-    if (has_large_backlog || !update.load_inputs(max_bytes)) {
-      record_rare_branch("merge deferred");
-      return false;
-    }
-    const size_t excess_bytes = std::max(update.get_base_input_bytes(), proportional_bytes) - proportional_bytes;
-    builder_.merge_budget_bytes_ -= std::min(builder_.merge_budget_bytes_, excess_bytes);
-    descriptor = update.write_pages(sink_);
-    return true;
+  Task<bool> try_stage_pages(std::shared_ptr<TableFlush> flush) {
+    ++builder_.pending_flush_count_;
+    Future<bool> result = builder_.workers_.submit_computation([flush] { return flush->try_stage_pages(); });
+    const bool is_staged = co_await result;
+    --builder_.pending_flush_count_;
+    builder_.flush_returned_.notify_all();
+    co_return is_staged;
   }
 
-  // Fetches pages until `try_load` returns true. Returns false if a page is unreadable.
-  Task<bool> load_inputs(PageLoader& loader, absl::AnyInvocable<bool()> try_load) {
-    while (!try_load()) {
-      const auto is_failing = [&](const PageReference& page) { return builder_.is_pack_failing(page.pack); };
-      if (std::ranges::any_of(loader.get_missing_pages(), is_failing)) {
-        loader.forget_missing_pages();
-        co_return false;
-      }
-      co_await reservation_.reserve_bytes(loader.get_missing_bytes());
-      if (!co_await builder_.fetch_missing_pages(loader)) co_return false;
+  // Returns false if a page is unreadable.
+  Task<bool> fetch_inputs(PageLoader& loader) {
+    const auto is_failing = [&](const PageReference& page) { return builder_.is_pack_failing(page.pack); };
+    if (std::ranges::any_of(loader.get_missing_pages(), is_failing)) {
+      loader.forget_missing_pages();
+      co_return false;
     }
-    co_return true;
+    co_await reservation_.reserve_bytes(loader.get_missing_bytes());
+    co_return co_await builder_.fetch_missing_pages(loader);
   }
 
   CheckpointBuilder& builder_;
   TableId table_;
   PageLoader loader_;
   TableSink sink_;
-  TableSink step_sink_;
+  std::vector<TablePages> step_pages_;
   FetchBudget::Reservation reservation_;
 };
 
 CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
-                                     PackWriter& packs, uint64_t& next_page_id,
-                                     std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs,
-                                     const BackgroundWork& background)
+                                     PackWriter& packs, std::vector<std::shared_ptr<const Memtable>> memtables,
+                                     SparsePacks sparse_packs, const BackgroundWork& background)
     : context_(context),
       catalog_(catalog),
       packs_(packs),
-      next_page_id_(next_page_id),
-      memtables_(std::move(memtables)),
+      flush_inputs_(
+          std::make_shared<FlushInputs>(std::move(memtables), layout, kMaxMergePackCount * packs.get_pack_bytes(),
+                                        static_cast<int64_t>(kMergeBudgetPackCount * packs.get_pack_bytes()))),
       sparse_packs_(std::move(sparse_packs)),
       backlog_(background.backlog),
       reader_(background.reader),
       recount_(background.recount),
       fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
-      merge_budget_bytes_(kMergeBudgetPackCount * packs.get_pack_bytes()),
+      workers_(context.workers.flush),
       page_list_{layout} {}
 
 absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
@@ -225,13 +201,13 @@ absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
   }
   for (const auto& [table, pages] : sparse_packs.pages) tables.insert(table);
   if (backlog != nullptr) {
-    for (const TableId table : backlog->list_loaded_tables()) tables.insert(table);
+    for (const TableId table : backlog->list_staged_tables()) tables.insert(table);
   }
   return tables;
 }
 
 Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pacing_period) {
-  for (const auto& memtable : memtables_) {
+  for (const auto& memtable : flush_inputs_->memtables) {
     apply_schema_changes(*memtable);
     catalog_.checkpoint.point = memtable->get_end();
   }
@@ -239,12 +215,15 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
 
   TaskGroup tasks;
   tasks.spawn(release_dropped_subtrees());
-  const auto tables = list_affected_tables(memtables_, sparse_packs_, backlog_);
+  const auto tables = list_affected_tables(flush_inputs_->memtables, sparse_packs_, backlog_);
   Pacer pacer(tables.size(), pacing_period);
   for (const TableId table : tables) {
     if (pacer.count_step()) co_await pacer.end_slice();
     if (!catalog_.tables.contains(table)) continue;
     co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
+    while (pending_flush_count_ >= kPendingFlushesPerWorker * workers_.get_worker_count()) {
+      co_await flush_returned_.wait();
+    }
     co_await packs_.wait_for_capacity();
     tasks.spawn(write_table(table));
   }
@@ -280,15 +259,15 @@ PageLoader CheckpointBuilder::take_loader(TableId table) {
 Task<> CheckpointBuilder::write_table(TableId table) {
   TableWriter writer(*this, table);
   TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
-  const Tree oldest_run = descriptor.runs.empty() ? Tree() : descriptor.runs.back();
+  const auto relocated_pages = sparse_packs_.pages.find(table);
+  const bool has_relocated_pages = relocated_pages != sparse_packs_.pages.end();
   co_await writer.add_rows(descriptor);
   if (backlog_ != nullptr) {
-    if (descriptor.runs.empty() || descriptor.runs.back() != oldest_run) backlog_->remove_table(table);
-    co_await writer.write_merge_step(descriptor, *backlog_);
+    // A staged step refers to the pages of its trees where they are, so it is installed before they move.
+    if (has_relocated_pages) co_await backlog_->suspend_table(table);
+    writer.install_merge_steps(descriptor, *backlog_);
   }
-  if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
-    co_await writer.relocate_pages(descriptor, pages->second);
-  }
+  if (has_relocated_pages) co_await writer.relocate_pages(descriptor, relocated_pages->second);
 
   if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
     stored = std::move(descriptor);

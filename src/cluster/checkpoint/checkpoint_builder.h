@@ -13,10 +13,12 @@
 #include "cluster/checkpoint/pack_recount.h"
 #include "cluster/checkpoint/pack_writer.h"
 #include "cluster/checkpoint/sparse_packs.h"
+#include "cluster/checkpoint/table_flush.h"
 
 namespace fstore {
 
 // Advances a catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
+// Workers build the pages of the new rows, in parallel by table, while earlier packs upload.
 // The work is proportional to the changes. Pages that cannot be read stay as they are, so there is nothing to roll
 // back.
 class CheckpointBuilder {
@@ -37,8 +39,8 @@ class CheckpointBuilder {
   // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
   // tables, `catalog` needs only those that list_affected_tables() returns.
   CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
-                    uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
-                    SparsePacks sparse_packs, const BackgroundWork& background = {});
+                    std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs,
+                    const BackgroundWork& background = {});
 
   static absl::btree_set<TableId> list_affected_tables(std::span<const std::shared_ptr<const Memtable>> memtables,
                                                        const SparsePacks& sparse_packs, const MergeBacklog* backlog);
@@ -66,14 +68,15 @@ class CheckpointBuilder {
   CheckpointContext context_;
   Catalog& catalog_;
   PackWriter& packs_;
-  uint64_t& next_page_id_;
-  std::vector<std::shared_ptr<const Memtable>> memtables_;
+  std::shared_ptr<FlushInputs> flush_inputs_;
   SparsePacks sparse_packs_;
   MergeBacklog* backlog_;
   BackgroundReader* reader_;
   PackRecount* recount_;
   FetchBudget fetch_budget_;
-  size_t merge_budget_bytes_;  // What merges may still read out of proportion to their rows.
+  WorkerPool workers_;
+  size_t pending_flush_count_ = 0;  // Submitted to the workers.
+  Signal flush_returned_;
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;

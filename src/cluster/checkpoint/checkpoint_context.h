@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cache/fetch/page_fetcher.h"
+#include "cluster/checkpoint/worker_pool.h"
 #include "engine/core/engine.h"
 #include "storage/format/catalog.h"
 #include "storage/metadata/history_policy.h"
@@ -11,6 +12,9 @@ namespace fstore {
 // The least that a table counts in the byte budgets of merge steps and of relocation, however small its pages are. It
 // covers the table's working memory, and keeps its manifest entry to an eighth of such a budget.
 inline constexpr size_t kMinTableWorkBytes = 4 * kKiB;
+
+// While merges are overdue, their steps wait no longer than this for a checkpoint with log.
+inline constexpr Duration kMaxMergeStepDelay = 1s;
 
 struct CheckpointOptions {
   Duration interval = 1s;
@@ -29,9 +33,12 @@ struct CheckpointOptions {
   size_t min_retained_manifest_count = 32;
   // Writes to a table wait while its overdue runs exceed its share of this.
   size_t backlog_limit_bytes = 256 * kMiB;
+  // Bounds the memory of the compactions' steps, from their first read to the checkpoint that installs them.
+  size_t merge_budget_pack_count = 8;
 
-  // Bounds the inputs of one checkpoint's merge steps.
-  [[nodiscard]] size_t get_merge_budget_bytes() const { return 8 * pack_bytes; }
+  [[nodiscard]] size_t get_merge_budget_bytes() const { return merge_budget_pack_count * pack_bytes; }
+  // Merges that could wait start while compactions read less than this per interval, or per second if that is more.
+  [[nodiscard]] size_t get_eager_merge_bytes() const { return 8 * pack_bytes; }
 };
 
 struct CheckpointContext {
@@ -40,6 +47,7 @@ struct CheckpointContext {
   RootTracker& roots;
   PageFetcher& fetcher;
   Engine& engine;
+  CheckpointWorkers workers;
 };
 
 // Some stores report a damaged object like an outage, so pages count as unreadable once their reads have failed for

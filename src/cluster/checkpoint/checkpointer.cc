@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/table/merge_policy.h"
 #include "engine/table/table_relocation.h"
-#include "engine/table/table_update.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/stored_objects.h"
@@ -20,8 +20,6 @@ constexpr uint64_t kMaxManifestChainLength = 128;
 constexpr uint64_t kCatalogEntriesPerManifest = 1024;
 constexpr size_t kMaxShardUploadCount = 4;
 constexpr size_t kMaxLoadingTableCount = 128;
-// While merges are overdue, their steps wait no longer than this for a checkpoint with log.
-constexpr Duration kMaxMergeStepDelay = 1s;
 constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated within it.
 // By then the collector has deleted everything that earlier checkpoints released.
 constexpr int kFullStoreRetentionCount = 2;
@@ -39,10 +37,9 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
     : context_(context),
       options_(options),
       root_(std::move(root)),
-      next_page_id_(first_page_id),
-      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes),
+      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes, first_page_id),
       reader_(context.fetcher),
-      backlog_(context, options_, reader_),
+      backlog_(context, options_, reader_, packs_),
       feedback_(std::move(feedback)) {}
 
 void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
@@ -143,7 +140,7 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
       co_await published.wait_for_change(generation, get_idle_time());
     } while (get_current_time() < get_idle_time());
     if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
-        !backlog_.list_loaded_tables().empty() || purge_.needs_checkpoint()) {
+        !backlog_.list_staged_tables().empty() || purge_.needs_checkpoint()) {
       co_return find_new_memtables();
     }
     // An unadopted manifest is left to supersede_unadopted_manifests().
@@ -262,7 +259,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   const PackId first_pack = packs_.get_next_pack();
   had_log_ = !memtables.empty();
   const bool only_relocates =
-      !had_log_ && backlog_.list_loaded_tables().empty() && catalog_.unreleased_subtrees.empty() && purge_.is_idle();
+      !had_log_ && backlog_.list_staged_tables().empty() && catalog_.unreleased_subtrees.empty() && purge_.is_idle();
   std::vector<PackId> rewritten_packs;
   for (const auto& [id, pack] : sparse_packs.packs) {
     if (pack.is_complete()) rewritten_packs.push_back(id);
@@ -343,7 +340,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
     }
   }
   CheckpointBuilder::Output output =
-      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
+      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, std::move(memtables),
                                  std::move(sparse_packs), {backlog, &reader_, &recount_})
           .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();

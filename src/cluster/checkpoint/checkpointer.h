@@ -61,7 +61,6 @@ class Checkpointer {
   CheckpointContext context_;
   CheckpointOptions options_;
   StoredRoot root_;
-  uint64_t next_page_id_;
   Catalog catalog_;  // Without its tables, except for those of the checkpoint that is being built.
   CatalogTables tables_;
   std::unique_ptr<PackSelector> pack_selector_;

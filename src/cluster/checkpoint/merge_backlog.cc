@@ -2,62 +2,117 @@
 
 #include <algorithm>
 
-#include "engine/table/table_update.h"
-#include "runtime/base/backoff.h"
+#include "engine/table/merge_policy.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
 namespace {
 
-// The smallest step takes this fraction of the budget.
-constexpr size_t kMinStepDivisor = 32;
 // One table gets at most this fraction of the backlog limit.
 constexpr uint64_t kTableLimitDivisor = 4;
 // A table whose backlog is within this many merge thresholds is never limited.
 constexpr uint64_t kMinLimitThresholdCount = 4;
-constexpr size_t kRetryStepGrowthFactor = 4;
+// A table's limit also includes this fraction of the runs that it may have without a backlog.
+constexpr uint64_t kDeferredLimitDivisor = 2;
+// A table's credit falls from this multiple of TableLayout::max_run_count on, and is 0 at twice as many runs.
+constexpr size_t kRunCountLimitFactor = 4;
+// The next steps of the compactions take up to this multiple of their memory budget.
+constexpr uint64_t kPendingBudgetFactor = 2;
+// The token bucket holds, and can owe, the bytes of this many checkpoint intervals.
+constexpr double kRateBudgetIntervalCount = 4;
+// Bounds the cursors of a step.
+constexpr uint32_t kMaxSourceRunCount = 32;
 
 }  // namespace
 
-uint64_t MergeBacklog::Entry::get_unmerged_bytes() const {
-  const Tree& run = table.runs.back();
-  return count_run_bytes(table) - run.get_mean_row_bytes() * progress.row_count;
-}
-
-// Relocation changes the root of a run, but not its totals.
-void MergeBacklog::Entry::check_oldest_run(const TableDescriptor& current) const {
-  FSTORE_CHECK(!current.runs.empty() && current.runs.back().row_count == table.runs.back().row_count &&
-               current.runs.back().byte_count == table.runs.back().byte_count);
-}
+MergeBacklog::~MergeBacklog() { context_.engine.get_background_times().merges.set_backlog({}); }
 
 void MergeBacklog::apply_manifest(const Manifest& manifest) {
-  for (const CatalogEntry& changed : manifest.tables) {
-    if (is_merge_forced(changed.id)) {
-      set_forced_run_count(changed.id, std::min(forced_run_counts_[changed.id], changed.descriptor.runs.size()));
+  for (const auto& [id, name, table] : manifest.tables) {
+    if (is_merge_forced(id)) set_forced_run_count(id, std::min(forced_run_counts_[id], table.runs.size()));
+    compactor_.update_table(id, table);
+    if (get_reserved_run_count(id) > 0 || is_merge_forced(id) || is_merge_overdue(table, options_.layout) ||
+        count_runs_to_compact(table.runs, options_.layout) > 0) {
+      entries_.try_emplace(id, Entry{.serial = next_serial_++}).first->second.table = table;
+    } else {
+      entries_.erase(id);
     }
-    const auto known = entries_.find(changed.id);
-    // The threshold varies with the base, so a merge that has begun may no longer count as overdue.
-    const bool has_begun = known != entries_.end() && known->second.progress.row_count > 0;
-    if (!has_begun && !is_merge_forced(changed.id) && !is_merge_overdue(changed.descriptor, options_.layout)) {
-      remove_table(changed.id);
-      continue;
-    }
-    if (known != entries_.end()) known->second.check_oldest_run(changed.descriptor);
-    entries_[changed.id].table = changed.descriptor;
   }
   for (const TableId table : manifest.dropped_tables) {
-    remove_table(table);
+    compactor_.remove_table(table);
+    entries_.erase(table);
     forced_run_counts_.erase(table);
   }
-  unmerged_bytes_ = 0;
-  for (auto& [table, entry] : entries_) {
-    if (!entry.retry_step_bytes) unmerged_bytes_ += entry.get_unmerged_bytes();
-    if (entry.state == State::kIdle) enqueue_table(table, entry);
+  compactor_.resume_compactions();
+  refill_rate_budget();
+  start_base_merges();
+  start_run_merges();
+}
+
+void MergeBacklog::refill_rate_budget() {
+  const TimePoint now = get_current_time();
+  const auto interval_bytes = static_cast<double>(options_.get_eager_merge_bytes());
+  const double interval_count = std::chrono::duration<double>(now - std::exchange(refill_time_, now)) /
+                                std::min<Duration>(options_.interval, kMaxMergeStepDelay);
+  const uint64_t input_bytes = compactor_.get_input_bytes();
+  const uint64_t new_input_bytes = input_bytes - std::exchange(charged_input_bytes_, input_bytes);
+  const double max_bytes = kRateBudgetIntervalCount * interval_bytes;
+  rate_budget_bytes_ =
+      std::clamp(rate_budget_bytes_ + interval_count * interval_bytes - static_cast<double>(new_input_bytes),
+                 -max_bytes, max_bytes);
+  context_.engine.get_background_times().merges.add_input_bytes(new_input_bytes);
+}
+
+// A compaction reserves its runs, so it starts only when its first step can follow soon.
+void MergeBacklog::start_base_merges() {
+  struct Candidate {
+    bool can_wait;
+    uint64_t serial;
+    TableId table;
+    uint32_t run_count;
+    auto operator<=>(const Candidate&) const = default;
+  };
+  const TableLayout& layout = options_.layout;
+  std::vector<Candidate> candidates;
+  for (const auto& [id, entry] : entries_) {
+    // Followers of the earlier formats expect the rows of one run.
+    const uint32_t run_count =
+        std::min({compactor_.get_table_state(id).free_oldest_run_count, static_cast<uint32_t>(entry.table.runs.size()),
+                  layout.format >= StoredFormat::k5 ? kMaxSourceRunCount : 1});
+    const bool is_urgent = is_merge_forced(id) || is_merge_urgent(entry.table, layout);
+    if (run_count > 0 && (is_urgent || is_merge_overdue(entry.table, layout))) {
+      candidates.push_back({!is_urgent, entry.serial, id, run_count});
+    }
+  }
+  std::ranges::sort(candidates);
+  Compactor::PendingBytes pending = compactor_.estimate_pending_bytes();
+  for (const Candidate& candidate : candidates) {
+    if (pending.next_steps >= kPendingBudgetFactor * options_.get_merge_budget_bytes()) break;
+    if (candidate.can_wait && static_cast<double>(pending.all_steps) >= rate_budget_bytes_) {
+      record_rare_branch("merge waits while compactions are busy");
+      break;
+    }
+    Entry& entry = entries_.at(candidate.table);
+    entry.serial = next_serial_++;
+    const Compactor::PendingBytes added =
+        compactor_.add_compaction(candidate.table, entry.table, {0, candidate.run_count});
+    pending = {pending.next_steps + added.next_steps, pending.all_steps + added.all_steps};
+  }
+}
+
+void MergeBacklog::start_run_merges() {
+  for (const auto& [id, entry] : entries_) {
+    const auto run_count = static_cast<uint32_t>(entry.table.runs.size());
+    const RunRange free_runs{get_reserved_run_count(id), run_count};
+    const auto source_count =
+        static_cast<uint32_t>(count_runs_to_compact(free_runs.select_runs(entry.table), options_.layout));
+    if (source_count > 0) compactor_.add_compaction(id, entry.table, {run_count - source_count, run_count});
   }
 }
 
 void MergeBacklog::clear_tables() {
-  while (!entries_.empty()) remove_table(entries_.begin()->first);
+  compactor_.clear_tables();
+  entries_.clear();
   forced_run_counts_.clear();
 }
 
@@ -66,115 +121,56 @@ void MergeBacklog::set_forced_run_count(TableId table, size_t run_count) {
   if (run_count == 0) forced_run_counts_.erase(table);
 }
 
-void MergeBacklog::finish_oldest_run(TableId table) {
-  remove_table(table);
-  if (is_merge_forced(table)) set_forced_run_count(table, forced_run_counts_[table] - 1);
-}
-
-std::vector<TableId> MergeBacklog::list_loaded_tables() const {
-  std::vector<TableId> tables;
-  for (const auto& [table, entry] : entries_) {
-    if (entry.state == State::kLoaded) tables.push_back(table);
+std::optional<RunRange> MergeBacklog::install_step(TableId table, TableDescriptor& descriptor, PackSink& sink) {
+  const size_t old_run_count = descriptor.runs.size();
+  const std::optional<RunRange> runs = compactor_.install_step(table, descriptor, sink);
+  if (runs && runs->begin == 0 && is_merge_forced(table)) {
+    const size_t forced_count = forced_run_counts_[table];
+    set_forced_run_count(table, forced_count - std::min(forced_count, old_run_count - descriptor.runs.size()));
   }
-  return tables;
+  return runs;
 }
 
-// The tables with a large backlog have equal shares of the limit. Refusing writes cannot help a damaged one.
+// The tables with a large backlog have equal shares of the limit. A table's credit falls linearly from its share to 0
+// as its backlog grows, so its writes settle at the rate of its merges. Refusing writes cannot help a damaged table.
 WriteCredits::ByteCounts MergeBacklog::compute_credits() const {
-  const uint64_t min_limit_bytes = kMinLimitThresholdCount * options_.layout.merge_threshold_bytes;
-  WriteCredits::ByteCounts byte_counts;
-  for (const auto& [table, entry] : entries_) {
-    const uint64_t unmerged_bytes = entry.get_unmerged_bytes();
-    if (!entry.retry_step_bytes && unmerged_bytes > min_limit_bytes / 2) {
-      byte_counts.emplace(table, -static_cast<int64_t>(unmerged_bytes));
-    }
+  struct LimitedTable {
+    TableId id;
+    double backlog_bytes;
+    double extra_limit_bytes;
+    double excess_run_share;
+  };
+  const TableLayout& layout = options_.layout;
+  const uint64_t min_limit_bytes = kMinLimitThresholdCount * layout.merge_threshold_bytes;
+  const auto run_count_limit = static_cast<double>(kRunCountLimitFactor * layout.max_run_count);
+  MergeStatistics::Backlog statistics;
+  std::vector<LimitedTable> tables;
+  for (const auto& [id, entry] : entries_) {
+    const Compactor::TableState state = compactor_.get_table_state(id);
+    const uint64_t unmerged_bytes = std::max(count_run_bytes(entry.table), state.merged_bytes) - state.merged_bytes;
+    const uint64_t deferred_bytes = compute_max_deferred_bytes(entry.table, layout);
+    const uint64_t backlog_bytes = std::max(unmerged_bytes, deferred_bytes) - deferred_bytes;
+    const double excess_run_share =
+        layout.format >= StoredFormat::k5 ? static_cast<double>(entry.table.runs.size()) / run_count_limit - 1 : 0;
+    statistics.pending_bytes += unmerged_bytes;
+    statistics.backlog_bytes += backlog_bytes;
+    statistics.max_run_count = std::max<uint64_t>(statistics.max_run_count, entry.table.runs.size());
+    if (state.is_unreadable || (backlog_bytes <= min_limit_bytes / 2 && excess_run_share <= 0)) continue;
+    tables.push_back({id, static_cast<double>(backlog_bytes),
+                      static_cast<double>(deferred_bytes / kDeferredLimitDivisor), excess_run_share});
   }
-  const uint64_t share_bytes = options_.backlog_limit_bytes / std::max(kTableLimitDivisor, byte_counts.size());
-  for (auto& [table, byte_count] : byte_counts) {
-    byte_count += static_cast<int64_t>(std::max(min_limit_bytes, share_bytes));
+  statistics.limited_table_count = tables.size();
+  context_.engine.get_background_times().merges.set_backlog(statistics);
+
+  const auto share_bytes = static_cast<double>(std::max(
+      {min_limit_bytes, options_.backlog_limit_bytes / std::max(kTableLimitDivisor, tables.size()), uint64_t{1}}));
+  WriteCredits::ByteCounts byte_counts;
+  for (const LimitedTable& table : tables) {
+    const double used_share =
+        std::max(table.backlog_bytes / (share_bytes + table.extra_limit_bytes), table.excess_run_share);
+    byte_counts.emplace(table.id, static_cast<int64_t>(share_bytes * (1 - used_share)));
   }
   return byte_counts;
-}
-
-void MergeBacklog::remove_table(TableId table) {
-  const auto entry = entries_.find(table);
-  if (entry == entries_.end()) return;
-  set_reserved_bytes(entry->second, 0);
-  entries_.erase(entry);
-}
-
-std::unique_ptr<MergeBacklog::Step> MergeBacklog::take_loaded_step(TableId table, const TableDescriptor& current) {
-  const auto known = entries_.find(table);
-  if (known == entries_.end() || known->second.state != State::kLoaded) return nullptr;
-  Entry& entry = known->second;
-  entry.check_oldest_run(current);
-  entry.state = State::kIdle;
-  set_reserved_bytes(entry, 0);
-  return std::move(entry.step);
-}
-
-void MergeBacklog::enqueue_table(TableId table, Entry& entry) {
-  entry.state = State::kQueued;
-  queue_.push_back(table);
-  changed_.notify_all();
-}
-
-void MergeBacklog::set_reserved_bytes(Entry& entry, size_t byte_count) {
-  reserved_bytes_ = reserved_bytes_ - std::exchange(entry.reserved_bytes, byte_count) + byte_count;
-  changed_.notify_all();
-}
-
-Task<> MergeBacklog::start_loads() {
-  for (;; co_await changed_.wait()) {
-    for (; !queue_.empty(); queue_.pop_front()) {
-      co_await reader_.wait_for_capacity();  // Each finished request wakes all that wait for it.
-      const auto known = entries_.find(queue_.front());
-      if (known == entries_.end() || known->second.state != State::kQueued) continue;
-      Entry& entry = known->second;
-      const size_t free_bytes = std::max(options_.get_merge_budget_bytes(), reserved_bytes_) - reserved_bytes_;
-      const size_t step_bytes = std::min(choose_step_bytes(entry), entry.retry_step_bytes.value_or(SIZE_MAX));
-      if (2 * free_bytes < step_bytes) break;
-      entry.load.spawn(load_step(known->first, entry, std::min(step_bytes, free_bytes)));
-    }
-  }
-}
-
-// In proportion to the table's backlog. A quarter of the budget stays free for the tables that come later.
-size_t MergeBacklog::choose_step_bytes(const Entry& entry) const {
-  const size_t budget_bytes = options_.get_merge_budget_bytes();
-  const double share = static_cast<double>(entry.get_unmerged_bytes()) /
-                       static_cast<double>(std::max({unmerged_bytes_, entry.get_unmerged_bytes(), uint64_t{1}}));
-  return std::clamp(static_cast<size_t>(share * static_cast<double>(budget_bytes)), budget_bytes / kMinStepDivisor,
-                    budget_bytes / 4 * 3);
-}
-
-Task<> MergeBacklog::load_step(TableId table, Entry& entry, size_t max_bytes) {
-  entry.state = State::kLoading;
-  entry.step = std::make_unique<Step>(context_.fetcher, entry.progress, max_bytes, options_.layout);
-  const size_t table_bytes = entry.table.base.byte_count + entry.table.runs.back().byte_count;
-  set_reserved_bytes(entry, std::max(kMinTableWorkBytes, std::min(max_bytes, table_bytes)));
-  const TimePoint deadline = get_current_time() + kInputReadTimeout;
-  for (Backoff backoff; !entry.step->merge.load_inputs(entry.table);) {
-    const Status status = co_await reader_.fetch_missing_pages(entry.step->loader);
-    if (status) continue;
-    context_.errors.report_error("reading the inputs of a merge", status.error());
-    const bool is_transient = is_transient_read_error(status.error());
-    if (is_transient && !entry.retry_step_bytes && get_current_time() < deadline) {
-      co_await backoff.sleep();
-      continue;
-    }
-    record_rare_branch("merge postponed because a page is unreadable");
-    entry.state = State::kUnreadable;
-    entry.retry_step_bytes = kMinTableWorkBytes;
-    entry.step.reset();
-    set_reserved_bytes(entry, 0);
-    co_await sleep_for(is_transient ? std::min(kInputReadTimeout, options_.retention) : options_.retention);
-    co_return enqueue_table(table, entry);
-  }
-  if (entry.retry_step_bytes) *entry.retry_step_bytes *= kRetryStepGrowthFactor;
-  if (entry.retry_step_bytes > options_.get_merge_budget_bytes()) entry.retry_step_bytes.reset();
-  entry.state = State::kLoaded;
-  set_reserved_bytes(entry, std::max(kMinTableWorkBytes, entry.step->merge.get_input_bytes()));
 }
 
 }  // namespace fstore

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cluster/checkpoint/staged_pages.h"
 #include "runtime/base/task_group.h"
 #include "storage/format/pack_builder.h"
 #include "storage/metadata/error_reporter.h"
@@ -19,13 +20,20 @@ enum class PackGroup : uint8_t {
 // Appends pages to packs, one open pack per group, and uploads each pack when it is full.
 class PackWriter {
  public:
-  PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes)
-      : store_(store), errors_(errors), next_pack_(first_pack), pack_bytes_(pack_bytes) {
+  PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes,
+             uint64_t first_page_id = 1)
+      : store_(store),
+        errors_(errors),
+        next_pack_(first_pack),
+        pack_bytes_(pack_bytes),
+        next_page_id_(std::make_shared<std::atomic<uint64_t>>(first_page_id)) {
     FSTORE_CHECK(pack_bytes <= kMaxPackBytes);
   }
 
-  // Applies to the following calls of encode_page().
+  // Applies to the following calls of create_staged_pages() and encode_page().
   void set_page_format(StoredFormat format) { page_format_ = format; }
+  [[nodiscard]] StagedPages create_staged_pages() const { return {next_page_id_, page_format_}; }
+  uint64_t allocate_page_id() { return (*next_page_id_)++; }
   // The result is valid until the next call, at most as long as `plain_bytes` is.
   StoredPage encode_page(std::string_view plain_bytes) {
     return fstore::encode_page(plain_bytes, page_format_, compression_buffer_);
@@ -47,6 +55,7 @@ class PackWriter {
   ErrorReporter& errors_;
   PackId next_pack_;
   size_t pack_bytes_;
+  PageIdCounter next_page_id_;
   StoredFormat page_format_ = StoredFormat::k1;
   std::string compression_buffer_;
   std::array<PackBuilder, 3> open_packs_;  // Indexed by group.

@@ -1,6 +1,6 @@
 #include "cluster/checkpoint/tenant_sizes.h"
 
-#include "engine/table/table_update.h"
+#include "engine/table/merge_policy.h"
 
 namespace fstore {
 

@@ -4,8 +4,10 @@
 
 namespace fstore {
 namespace {
-// A batch of sparse packs takes at most this fraction of the memory.
+// A batch of sparse packs takes at most this fraction of the memory, and so do the steps of compactions.
 constexpr size_t kRewriteMemoryDivisor = 8;
+// A checkpoint uploads the steps that it installs, so more would delay it.
+constexpr size_t kMaxMergeBudgetPackCount = 32;
 }  // namespace
 
 Root NodeOptions::make_new_root(uint64_t database_id) const {
@@ -19,6 +21,8 @@ PrimaryOptions NodeOptions::get_primary_options() const {
   PrimaryOptions options = primary;
   CheckpointOptions& checkpoint = options.checkpoint;
   checkpoint.max_rewritten_pack_count = memory_cache_bytes / kRewriteMemoryDivisor / checkpoint.pack_bytes;
+  checkpoint.merge_budget_pack_count = std::max(
+      checkpoint.merge_budget_pack_count, std::min(checkpoint.max_rewritten_pack_count, kMaxMergeBudgetPackCount));
   checkpoint.backlog_limit_bytes = std::min(checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
   return options;
 }

@@ -60,6 +60,7 @@ struct NodeEnvironment {
   DiskDevice* hot_page_disk = nullptr;
   HotPageOptions hot_pages;
   Status unused_hot_page_status;  // An error if those of an earlier process could not be deleted.
+  CheckpointWorkers checkpoint_workers;
 };
 
 }  // namespace fstore

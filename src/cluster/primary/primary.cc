@@ -19,7 +19,7 @@ constexpr size_t kEstimatedEarlyCutDivisor = 2;
 
 Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options, const Leadership& leadership,
                  LogPublisher& publisher, TenantRegistry& tenants, FairSemaphore& log_capacity,
-                 Executor& checkpoint_executor, uint64_t random_seed)
+                 Executor& checkpoint_executor, const CheckpointWorkers& workers, uint64_t random_seed)
     : replica_(replica),
       options_(options),
       term_(leadership.root.root.term),
@@ -35,7 +35,7 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
                  {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
-          CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
+          CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine, workers},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
   writer_.set_gap_length(leadership.root.root.choose_term_gap_length(leadership.log_end.position, get_wall_time_ms()));
   feedback_->stored_cuts.skip_cuts(replica_.engine.get_snapshot()->batch_cut_sequence);

@@ -23,7 +23,7 @@ class Primary {
   // Starts at once. `publisher` outlives it.
   Primary(const Replica& replica, Log& log, const PrimaryOptions& options, const Leadership& leadership,
           LogPublisher& publisher, TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor,
-          uint64_t random_seed);
+          const CheckpointWorkers& workers, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
   // If true, only writes that release space should reach the sequencer.

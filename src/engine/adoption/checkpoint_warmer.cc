@@ -39,7 +39,7 @@ class RebuildSink final : public PageSink {
  private:
   bool has_hot_row(PageView leaf) {
     if (!hot_keys_) hot_keys_.emplace(replaced_pages_, loader_);
-    return hot_keys_->intersects_range(leaf.get_key(0), leaf.get_key(leaf.get_entry_count() - 1));
+    return hot_keys_->intersects_range(leaf.get_key(0), std::string(leaf.get_key(leaf.get_entry_count() - 1)) + '\0');
   }
 
   std::span<const PageReference> expected_pages_;
@@ -81,16 +81,19 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
     obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
     if (std::ranges::all_of(table.updated, should_skip) && std::ranges::all_of(table.relocated, should_skip)) continue;
     if (pacer.count_step()) co_await pacer.end_slice();
+    if (pages.is_merge_step(table)) {
+      if (!table.updated.empty()) add_merge_step(find_descriptor(snapshot_, earlier_changes, table.table), table);
+      continue;
+    }
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
-    const bool is_step = pages.is_merge_step(table);
-    if (!is_step && std::ranges::any_of(table.updated, is_missing)) {
+    if (std::ranges::any_of(table.updated, is_missing)) {
       rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
                     collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
     }
     size_t missing_bytes = 0;
     for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
-    if (is_step || (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table)))) {
-      merged_tables_[table.table] = is_step ? std::nullopt : std::optional(end_sequence);
+    if (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table))) {
+      merged_tables_[table.table] = end_sequence;
       for (const PageReference& page : table.updated) new_pages_.insert(page.key);
     } else if (missing_bytes > 0) {
       free_bytes_ -= std::min(free_bytes_, missing_bytes);
@@ -105,12 +108,23 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
   }
 }
 
+// The root is the last page that a merge writes.
+void CheckpointWarmer::add_merge_step(const TableDescriptor& old_table, const TablePages& pages) {
+  // Before stored format 5, a step has one source.
+  const RunRange runs = pages.source_runs.end > 0 ? pages.source_runs : RunRange{0, 1};
+  const bool has_sources = runs.begin < runs.end && runs.end <= old_table.runs.size();
+  merge_steps_.push_back(
+      {has_sources ? MergeTrees::select_trees(old_table, runs) : MergeTrees(), {pages.updated.back(), 1}});
+  for (const PageReference& page : pages.updated) new_pages_.insert(page.key);
+}
+
 void CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
                                      const TablePages& pages, bool is_merge) {
   if (rows.empty()) return;
   PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
   TableUpdate update(std::move(table), std::move(rows), layout, loader,
-                     is_merge ? TableUpdate::Scope::kRunsAndBase : TableUpdate::Scope::kRunsOnly);
+                     is_merge ? TableUpdate::Scope::kRunsAndBase : TableUpdate::Scope::kRunsOnly,
+                     pages.source_runs.begin);
   if (!update.load_inputs()) return record_rare_branch("pages fetched because their inputs are not cached");
   RebuildSink sink(pages, cache_, loader);
   update.write_pages(sink);
@@ -130,17 +144,14 @@ Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, Tim
 
 Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePoint deadline, Duration pacing_period) {
   const uint64_t begin_sequence = snapshot_.checkpoint.point.next_slot.sequence;
-  std::vector<MergedTable> tables;
+  std::vector<MergedTable> tables = std::move(merge_steps_);
   for (const auto& [table, end_sequence] : merged_tables_) {
     const auto entry = changes.tables.find(table);
     if (entry == changes.tables.end() || entry->second.descriptor.base.is_empty()) continue;
-    MergedTable& merged =
-        tables.emplace_back(find_descriptor(snapshot_, Catalog(), table), entry->second.descriptor.base.root);
-    if (end_sequence) {
-      merged.logged_rows = collect_table_rows(snapshot_.get_frozen_memtables(begin_sequence, *end_sequence), table);
-    } else if (std::vector<Tree>& runs = merged.old_table.runs; !runs.empty()) {
-      runs.erase(runs.begin(), runs.end() - 1);
-    }
+    TableDescriptor old_table = find_descriptor(snapshot_, Catalog(), table);
+    tables.push_back({{TreeKind::kBase, old_table.base, std::move(old_table.runs)},
+                      entry->second.descriptor.base.root,
+                      collect_table_rows(snapshot_.get_frozen_memtables(begin_sequence, end_sequence), table)});
   }
   if (tables.empty()) co_return Status();
   size_t log_bytes = 0;

@@ -15,8 +15,8 @@ namespace fstore {
 // The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
 // repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
 // in memory it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
-// selects. In a full cache, a page is encoded at once if one that it replaces was encoded or evicted. A failure here
-// costs cache misses, never a wrong answer.
+// selects. In a full cache, a page is encoded at once if one that it replaces was encoded or evicted. It repeats a
+// compaction only for the leaves that MergeWarmer selects. A failure here costs cache misses, never a wrong answer.
 class CheckpointWarmer {
  public:
   // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer. Pages that a disk
@@ -34,6 +34,7 @@ class CheckpointWarmer {
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
+  void add_merge_step(const TableDescriptor& old_table, const TablePages& pages);
   void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
                      bool is_merge);
   Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline, Duration pacing_period);
@@ -47,9 +48,10 @@ class CheckpointWarmer {
   PageKeySet obsolete_page_set_;
   std::vector<PageKey> obsolete_pages_;
   size_t free_bytes_;  // What the memory cache can take without evicting.
-  // The tables that are left to MergeWarmer, each with the log sequence at which its newest merge ends, or with
-  // none if that merge is a step, which takes rows of the oldest run only.
-  std::map<TableId, std::optional<uint64_t>> merged_tables_;
+  // These two are left to MergeWarmer. The tables that a checkpoint has merged itself, each with the log sequence at
+  // which its newest merge ends, and the steps of compactions.
+  std::map<TableId, uint64_t> merged_tables_;
+  std::vector<MergedTable> merge_steps_;
 };
 
 }  // namespace fstore

@@ -15,9 +15,9 @@ HotKeys::HotKeys(std::span<const PageKey> pages, PageLoader& loader) {
   std::ranges::sort(keys_);
 }
 
-bool HotKeys::intersects_range(std::string_view first_key, std::string_view last_key) const {
+bool HotKeys::intersects_range(std::string_view first_key, std::optional<std::string_view> end_key) const {
   const auto key = std::ranges::lower_bound(keys_, first_key);
-  return key != keys_.end() && *key <= last_key;
+  return key != keys_.end() && (!end_key || *key < *end_key);
 }
 
 }  // namespace fstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -14,8 +15,8 @@ class HotKeys {
   // `loader` is in Mode::kBackground, and outlives this object.
   HotKeys(std::span<const PageKey> pages, PageLoader& loader);
 
-  // Both bounds are inclusive.
-  [[nodiscard]] bool intersects_range(std::string_view first_key, std::string_view last_key) const;
+  // `end_key` is exclusive.
+  [[nodiscard]] bool intersects_range(std::string_view first_key, std::optional<std::string_view> end_key) const;
 
  private:
   std::vector<std::string_view> keys_;  // Sorted. They point into the loader's pages.

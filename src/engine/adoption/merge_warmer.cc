@@ -4,7 +4,6 @@
 
 #include "engine/table/tree_writer.h"
 #include "runtime/base/coverage.h"
-#include "runtime/base/pacer.h"
 
 namespace fstore {
 namespace {
@@ -20,11 +19,12 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
   record_rare_branch("merge warmed leaf by leaf");
   std::vector<std::vector<NewSubtree>> leaves(tables.size());
   FSTORE_CO_RETURN_IF_ERROR(co_await find_new_leaves(tables, leaves));
-  Pacer pacer(tables.size(), pacing_period);
+  size_t leaf_count = 0;
+  for (const std::vector<NewSubtree>& table_leaves : leaves) leaf_count += table_leaves.size();
+  Pacer pacer(leaf_count, pacing_period);
   for (size_t index = 0; index < tables.size(); ++index) {
-    if (pacer.count_step()) co_await pacer.end_slice();
     std::erase_if(leaves[index], [&](const NewSubtree& leaf) { return fetcher_.should_skip_page(leaf.subtree.page); });
-    if (!leaves[index].empty()) warm_leaves(tables[index], leaves[index]);
+    if (!leaves[index].empty()) co_await warm_leaves(tables[index], leaves[index], pacer);
   }
 
   size_t budget_bytes = std::max(recent_row_budget_bytes, kMinRecentRowBudgetBytes);
@@ -45,11 +45,13 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
 Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables,
                                           std::vector<std::vector<NewSubtree>>& leaves) {
   TreeWalkQueue<size_t> parents;
+  PageKeySet visited_pages;  // Consecutive merges into one tree share pages.
   const auto add_node = [&](const TreeNode& node, size_t table_index) {
+    if (!visited_pages.insert(node.subtree.page.key).second) return;
     if (!node.is_leaf()) return parents.add_node(node, table_index);
-    leaves[table_index].emplace_back(node, table_index);
+    if (!obsolete_pages_.contains(node.subtree.page.key)) leaves[table_index].emplace_back(node, table_index);
   };
-  for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_base}, index);
+  for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_root}, index);
   while (!parents.is_empty()) {
     const std::vector<NewSubtree> batch = parents.take_batch(NewPageFetcher::kMaxBatchBytes);
     std::vector<PageReference> references;
@@ -61,7 +63,7 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
     for (PagePointer& page : *pages) loader.pin_page(std::move(page));
     for (const NewSubtree& parent : batch) {
       const PageView page = loader.peek_page(parent.subtree.page);
-      if (!page) continue;
+      if (!page || page.is_leaf()) continue;
       visit_children(parent.get_node(), page, [&](const TreeNode& child) {
         if (new_pages_.contains(child.subtree.page.key)) add_node(child, parent.context);
       });
@@ -70,57 +72,86 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   co_return Status();
 }
 
-// Visits the leaves of a run, or the replaced ones of a base, that are in memory, in key order.
-void MergeWarmer::visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
-                                     absl::FunctionRef<void(const PageKey&)> visit) {
-  walk_tree({tree.root}, [&](const TreeNode& node) {
-    const PageKey& key = node.subtree.page.key;
-    if (!is_run && !obsolete_pages_.contains(key)) return PageView();
-    const PageView page = loader.peek_page(node.subtree.page);
-    if (page && node.is_leaf()) visit(key);
-    return page;
+// Visits the leaves of a source, or the replaced ones of a target, in `range` and in key order. Their parents are in
+// memory.
+void MergeWarmer::visit_input_leaves(const Tree& tree, bool is_source, const TreeNode& range, PageLoader& loader,
+                                     absl::FunctionRef<void(const PageReference&)> visit) const {
+  if (tree.is_empty()) return;
+  walk_tree({tree.root, range.lower_key, range.upper_key}, [&](const TreeNode& node) {
+    if (!is_source && !obsolete_pages_.contains(node.subtree.page.key)) return PageView();
+    if (!node.is_leaf()) return loader.peek_page(node.subtree.page);
+    visit(node.subtree.page);
+    return PageView();
   });
 }
 
-void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves) {
+MergeWarmer::LocalRows MergeWarmer::collect_local_rows(const Tree& tree, bool is_source, const TreeNode& range,
+                                                       PageLoader& loader) const {
+  LocalRows local;
+  visit_input_leaves(tree, is_source, range, loader, [&](const PageReference& leaf) {
+    const PageView page = loader.peek_page(leaf);
+    if (!page) {
+      local.is_complete = false;
+      return;
+    }
+    const size_t end_index = range.upper_key ? page.count_keys_below(*range.upper_key) : page.get_entry_count();
+    for (size_t index = page.count_keys_below(range.lower_key); index < end_index; ++index) {
+      local.rows.push_back(page.get_row(index));
+    }
+  });
+  return local;
+}
+
+Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, Pacer& pacer) {
+  // A step has a small part of its sources' keys.
+  TreeNode range = leaves.front().get_node();
+  for (const NewSubtree& leaf : leaves) {
+    const TreeNode node = leaf.get_node();
+    range.lower_key = std::min(range.lower_key, node.lower_key);
+    if (range.upper_key) range.upper_key = node.upper_key ? std::max(range.upper_key, node.upper_key) : std::nullopt;
+  }
   PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
   std::vector<PageKey> old_leaves;
-  const auto collect_rows = [&](const Tree& tree, bool is_run) {
-    std::vector<Row> rows;
-    visit_input_leaves(tree, is_run, loader, [&](const PageKey& key) {
-      loader.get_pinned_page(key)->get_view().append_rows(rows);
-      old_leaves.push_back(key);
-    });
-    return rows;
-  };
-  std::vector<Row> recent_rows = table.logged_rows;
-  for (const Tree& run : table.old_table.runs) recent_rows = merge_rows(recent_rows, collect_rows(run, true));
-  const std::vector<Row> base_rows = collect_rows(table.old_table.base, false);
+  const auto add_old_leaf = [&](const PageReference& leaf) { old_leaves.push_back(leaf.key); };
+  for (const Tree& source : table.old_trees.sources) visit_input_leaves(source, true, range, loader, add_old_leaf);
+  visit_input_leaves(table.old_trees.target, false, range, loader, add_old_leaf);
   const HotKeys hot_keys(old_leaves, loader);
   const Admission hot_admission = cache_.choose_successor_admission(old_leaves);
-
-  std::string bytes;
   for (const NewSubtree& leaf : leaves) {
-    const PageReference& reference = leaf.subtree.page;
-    const TreeNode node = leaf.get_node();
-    std::vector<Row> rows = merge_rows(node.select_rows(recent_rows), node.select_rows(base_rows));
+    if (pacer.count_step()) co_await pacer.end_slice();
+    warm_leaf(table, leaf.get_node(), hot_keys, hot_admission, loader);
+  }
+}
+
+void MergeWarmer::warm_leaf(const MergedTable& table, const TreeNode& leaf, const HotKeys& hot_keys,
+                            Admission hot_admission, PageLoader& loader) {
+  const PageReference& reference = leaf.subtree.page;
+  const bool is_hot = hot_keys.intersects_range(leaf.lower_key, leaf.upper_key);
+  const bool is_optional = cache_.get_free_bytes() == 0 && !loader.needs_store(reference);
+  if ((is_optional && !is_hot) || cache_.contains_page(reference.key)) return;
+  const LocalRows target = collect_local_rows(table.old_trees.target, false, leaf, loader);
+  if (is_optional && !target.is_complete) return;
+  const std::span<const Row> logged_rows = leaf.select_rows(table.logged_rows);
+  std::vector<Row> rows(logged_rows.begin(), logged_rows.end());
+  for (const Tree& source : table.old_trees.sources) {
+    rows = merge_rows(rows, collect_local_rows(source, true, leaf, loader).rows);
+  }
+  rows = merge_rows(rows, target.rows);
+  if (table.old_trees.target_kind == TreeKind::kBase)
     std::erase_if(rows, [](const Row& row) { return row.is_deleted; });
-    if (rows.empty() || cache_.contains_page(reference.key)) continue;
-    const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
-    const bool is_optional = cache_.get_free_bytes() == 0 && !loader.needs_store(reference);
-    if (is_optional && !is_hot) continue;
-    build_leaf_page(rows, bytes);
-    if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
-      cache_.insert_page(CachedPage::create(reference.key, bytes), is_hot ? hot_admission : Admission::kProbation);
-    } else if (is_optional) {
-      continue;
-    } else if (is_hot) {
-      hot_leaves_.push_back(reference);
-    } else if (!node.select_rows(base_rows).empty()) {
-      warm_leaves_.push_back(reference);
-    } else {
-      (node.select_rows(table.logged_rows).empty() ? run_row_leaves_ : logged_row_leaves_).push_back(reference);
-    }
+  if (rows.empty()) return;
+  std::string bytes;
+  build_leaf_page(rows, bytes);
+  if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
+    cache_.insert_page(CachedPage::create(reference.key, bytes), is_hot ? hot_admission : Admission::kProbation);
+  } else if (is_optional) {
+    return;
+  } else if (is_hot) {
+    hot_leaves_.push_back(reference);
+  } else if (!target.rows.empty()) {
+    warm_leaves_.push_back(reference);
+  } else {
+    (logged_rows.empty() ? run_row_leaves_ : logged_row_leaves_).push_back(reference);
   }
 }
 

@@ -9,24 +9,26 @@
 #include "engine/adoption/hot_keys.h"
 #include "engine/adoption/new_page_fetcher.h"
 #include "engine/core/snapshot.h"
+#include "engine/table/merge_step.h"
 #include "engine/table/tree_walker.h"
+#include "runtime/base/pacer.h"
 
 namespace fstore {
 
 using PageKeySet = boost::unordered_flat_set<PageKey>;
 
 struct MergedTable {
-  TableDescriptor old_table;  // With only the runs that were merged.
-  Subtree new_base;
-  std::vector<Row> logged_rows;  // The rows that the new base has and `old_table` lacks, sorted by key.
+  MergeTrees old_trees;
+  Subtree new_root;              // Of the target. A level above 0 need not be exact.
+  std::vector<Row> logged_rows;  // The rows that the new target has and `old_trees` lack, sorted by key.
 };
 
 // Warms the leaves that merges wrote, when only some of their inputs are local.
 //
 // The new interior pages give each new leaf's key range. The leaf is rebuilt from the local rows in that range if its
-// checksum then matches. Otherwise it is fetched if it holds a row of a local base leaf or of a hot run leaf. A leaf
-// that holds only rows which were local because they were written recently is fetched within a byte budget, since one
-// scattered write would otherwise cost a whole leaf.
+// checksum then matches. Otherwise it is fetched if it holds a row of a local leaf of the target or of a hot leaf of a
+// source. A leaf that holds only rows which were local because they were written recently is fetched within a byte
+// budget, since one scattered write would otherwise cost a whole leaf.
 //
 // Without spare memory, a leaf that a disk holds is only rebuilt, and only if it is hot: fetching it would cost more
 // device reads than it saves. See journal/adoption-lag.md.
@@ -48,9 +50,17 @@ class MergeWarmer {
   using NewSubtree = PendingNode<size_t>;  // With the index of its table.
 
   Task<Status> find_new_leaves(const std::vector<MergedTable>& tables, std::vector<std::vector<NewSubtree>>& leaves);
-  void visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
-                          absl::FunctionRef<void(const PageKey&)> visit);
-  void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves);
+  struct LocalRows {
+    std::vector<Row> rows;
+    bool is_complete = true;
+  };
+
+  void visit_input_leaves(const Tree& tree, bool is_source, const TreeNode& range, PageLoader& loader,
+                          absl::FunctionRef<void(const PageReference&)> visit) const;
+  LocalRows collect_local_rows(const Tree& tree, bool is_source, const TreeNode& range, PageLoader& loader) const;
+  Task<> warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, Pacer& pacer);
+  void warm_leaf(const MergedTable& table, const TreeNode& leaf, const HotKeys& hot_keys,
+                 PageCache::Admission hot_admission, PageLoader& loader);
 
   NewPageFetcher& fetcher_;
   PageCache& cache_;

@@ -2,77 +2,142 @@
 
 #include <algorithm>
 
+#include "engine/table/merge_policy.h"
 #include "engine/table/tree_walker.h"
 
 namespace fstore {
 namespace {
 
-// The run's leaves take at most this fraction of a step's inputs.
-constexpr size_t kRunBytesDivisor = 4;
+// The sources' leaves take their share of all the trees' bytes in a step's inputs, within these limits.
+constexpr double kMinSourceShare = 0.25;
+constexpr double kMaxSourceShare = 0.75;
+// A typical entry of an interior page.
+constexpr size_t kChildEntryBytes = 64;
 
 }  // namespace
 
-bool MergeStep::load_inputs(const TableDescriptor& table) {
-  const Tree& run = table.runs.back();
-  if (!has_loaded_rows_) {
-    rows_.clear();
-    run_bytes_ = 0;
-    has_loaded_rows_ = collect_rows(run);
-    if (!has_loaded_rows_) return false;
-    FSTORE_CHECK(!rows_.empty());
-  }
-  const MergeInputs inputs = load_merge_inputs(table.base, rows_, max_bytes_, layout_, loader_);
-  rows_.resize(inputs.row_count);
-  base_bytes_ = inputs.byte_count;
-  run_pages_.clear();
-  const bool has_run_pages = !is_last_step(run) || collect_run_pages(run);
-  return inputs.is_complete && has_run_pages;
+MergeTrees MergeTrees::select_trees(const TableDescriptor& table, RunRange source_runs) {
+  FSTORE_CHECK(source_runs.begin < source_runs.end && source_runs.end <= table.runs.size());
+  const std::span<const Tree> sources = source_runs.select_runs(table);
+  if (source_runs.begin == 0) return {TreeKind::kBase, table.base, {sources.begin(), sources.end()}};
+  return {TreeKind::kRun, table.runs[table.runs.size() - source_runs.begin], {sources.begin(), sources.end()}};
 }
 
-bool MergeStep::collect_rows(const Tree& run) {
+void MergeTrees::replace_trees(TableDescriptor& table, RunRange source_runs) const {
+  const auto sources_end = table.runs.end() - source_runs.begin;
+  (target_kind == TreeKind::kBase ? table.base : *sources_end) = target;
+  if (sources.empty()) table.runs.erase(table.runs.end() - source_runs.end, sources_end);
+}
+
+bool MergeStep::load_inputs(const MergeTrees& trees) {
+  while (rows_.empty()) {
+    if (!choose_key_range(trees) || !collect_rows(trees.sources)) return false;
+    if (!rows_.empty()) break;
+    // Its leaves had only rows that are merged already.
+    FSTORE_CHECK(end_key_);
+    progress_.next_key = *end_key_;
+  }
+  const MergeInputs inputs = load_merge_inputs(trees.target, trees.target_kind, rows_, max_bytes_, layout_, loader_);
+  if (inputs.row_count < rows_.size()) end_key_ = rows_[inputs.row_count].key;
+  rows_.resize(inputs.row_count);
+  target_bytes_ = inputs.byte_count;
+  source_pages_.clear();
+  const bool has_source_pages = end_key_ || collect_source_pages(trees.sources);
+  return inputs.is_complete && has_source_pages;
+}
+
+bool MergeStep::choose_key_range(const MergeTrees& trees) {
+  const auto source_bytes = static_cast<double>(count_run_bytes(trees.sources));
+  const double share = source_bytes / (source_bytes + static_cast<double>(trees.target.byte_count));
+  const auto max_leaf_bytes =
+      static_cast<size_t>(std::clamp(share, kMinSourceShare, kMaxSourceShare) * static_cast<double>(max_bytes_));
+  // The first keys and the lengths of each source's next subtrees: leaves up to the limit, and one more subtree.
+  std::vector<std::pair<std::string_view, size_t>> subtrees;
   bool is_complete = true;
-  // An interior root has the filter, which grows with the run.
-  const size_t max_run_bytes = max_bytes_ / kRunBytesDivisor + run.root.page.get_plain_length();
-  walk_tree({run.root, progress_.next_key}, [&](const TreeNode& node) {
-    // The first leaf may hold only rows that are merged already.
-    const bool has_no_rows = is_complete && rows_.empty();
-    if (run_bytes_ >= max_run_bytes && !has_no_rows) return PageView();
-    const PageView page = loader_.find_page(node.subtree.page);
-    run_bytes_ += node.subtree.page.get_plain_length();
-    if (!page) {
-      is_complete = false;
-      if (!node.is_leaf()) run_bytes_ += max_bytes_;  // The size of its subtree is unknown.
-    } else if (node.is_leaf()) {
-      for (size_t index = page.count_keys_below(progress_.next_key); index < page.get_entry_count(); ++index) {
-        rows_.push_back(page.get_row(index));
+  for (const Tree& source : trees.sources) {
+    size_t byte_count = 0;
+    bool is_at_end = false;
+    walk_tree({source.root, progress_.next_key}, [&](const TreeNode& node) {
+      if (is_at_end) return PageView();
+      const size_t length = node.subtree.page.get_plain_length();
+      is_at_end = byte_count > max_leaf_bytes;
+      if (is_at_end || node.is_leaf()) {
+        subtrees.emplace_back(node.lower_key, length);
+        byte_count += length;
+        return PageView();
       }
+      const PageView page = loader_.find_page(node.subtree.page);
+      if (!page) {
+        is_complete = false;
+        byte_count += node.subtree.level == 1 ? length / kChildEntryBytes * layout_.page_bytes : max_bytes_;
+      }
+      return page;
+    });
+  }
+  if (!is_complete) return false;
+  std::ranges::sort(subtrees);
+  end_key_.reset();
+  size_t byte_count = 0;
+  for (const auto& [first_key, length] : subtrees) {
+    if (byte_count > max_leaf_bytes && first_key > progress_.next_key) {
+      end_key_ = first_key;
+      break;
     }
-    return page;
-  });
-  return is_complete;
+    byte_count += length;
+  }
+  return true;
+}
+
+bool MergeStep::collect_rows(std::span<const Tree> sources) {
+  bool is_complete = true;
+  source_bytes_ = 0;
+  size_t row_bytes = 0;
+  std::vector<Row> merged_rows;
+  for (const Tree& source : sources) {
+    const TreeNode range{source.root, progress_.next_key, end_key_};
+    std::vector<Row> rows;
+    walk_tree(range, [&](const TreeNode& node) {
+      const PageView page = loader_.find_page(node.subtree.page);
+      source_bytes_ += node.subtree.page.get_plain_length();
+      if (!page) is_complete = false;
+      if (is_complete && node.is_leaf()) page.append_rows(rows);
+      return page;
+    });
+    if (!is_complete) continue;
+    const std::span<const Row> selected_rows = range.select_rows(rows);
+    for (const Row& row : selected_rows) row_bytes += get_stored_size(row);
+    merged_rows = merge_rows(merged_rows, selected_rows);
+  }
+  if (!is_complete) return false;
+  rows_ = std::move(merged_rows);
+  source_bytes_per_row_ = static_cast<double>(row_bytes) / static_cast<double>(std::max<size_t>(rows_.size(), 1));
+  return true;
 }
 
 // Only interior pages are read: a reference to a leaf is enough to release it.
-bool MergeStep::collect_run_pages(const Tree& run) {
+bool MergeStep::collect_source_pages(std::span<const Tree> sources) {
   bool is_complete = true;
-  walk_tree({run.root}, [&](const TreeNode& node) {
-    run_pages_.push_back(node.subtree.page);
-    if (node.is_leaf()) return PageView();
-    const PageView page = loader_.find_page(node.subtree.page);
-    if (!page) is_complete = false;
-    return page;
-  });
+  for (const Tree& source : sources) {
+    walk_tree({source.root}, [&](const TreeNode& node) {
+      source_pages_.push_back(node.subtree.page);
+      if (node.is_leaf()) return PageView();
+      const PageView page = loader_.find_page(node.subtree.page);
+      if (!page) is_complete = false;
+      return page;
+    });
+  }
   return is_complete;
 }
 
-void MergeStep::write_pages(TableDescriptor& table, PageSink& sink) {
-  table.base = merge_into_base(table.base, rows_, layout_, loader_, sink);
-  if (is_last_step(table.runs.back())) {
-    for (const PageReference& reference : run_pages_) sink.release_page(reference);
-    table.runs.pop_back();
-    progress_ = {};
+void MergeStep::write_pages(MergeTrees& trees, PageSink& sink) {
+  trees.target = merge_into_tree(trees.target, trees.target_kind, rows_, layout_, loader_, sink);
+  if (end_key_) {
+    const auto byte_count = static_cast<uint64_t>(source_bytes_per_row_ * static_cast<double>(rows_.size()));
+    progress_ = {*end_key_, progress_.byte_count + byte_count};
   } else {
-    progress_ = {std::string(rows_.back().key) + '\0', progress_.row_count + rows_.size()};
+    for (const PageReference& reference : source_pages_) sink.release_page(reference);
+    trees.sources.clear();
+    progress_ = {};
   }
 }
 

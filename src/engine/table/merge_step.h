@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -7,45 +8,60 @@
 
 namespace fstore {
 
-// How much of a table's oldest run is in its base.
-struct MergeProgress {
-  std::string next_key;  // The rows below it.
-  uint64_t row_count = 0;
+// The trees of one compaction: consecutive runs of a table, and the next older tree, into which they are merged.
+struct MergeTrees {
+  // `source_runs` is within the runs of `table`, and not empty.
+  static MergeTrees select_trees(const TableDescriptor& table, RunRange source_runs);
+  // Replaces those that select_trees() has returned for the same `source_runs`.
+  void replace_trees(TableDescriptor& table, RunRange source_runs) const;
+
+  TreeKind target_kind = TreeKind::kBase;
+  Tree target;
+  std::vector<Tree> sources;  // Newest first. Empty after the last step.
+
+  bool operator==(const MergeTrees&) const = default;
 };
 
-// Merges the next rows of a table's oldest run into its base. The run stays as it is, and hides the same rows in the
-// base, until the step that merges its last row removes it. The table's content thus never depends on the progress,
-// and losing that only repeats work.
+// How much of the sources is in the target.
+struct MergeProgress {
+  std::string next_key;     // The rows below it.
+  uint64_t byte_count = 0;  // Of those rows, including the versions that newer sources hide.
+};
+
+// Merges the next key range of a compaction's sources into its target. The sources stay as they are, and hide the same
+// rows in the target, until the step that merges their last row removes them. The table's content thus never depends
+// on the progress, and losing that only repeats work.
 class MergeStep {
  public:
   // The inputs take about `max_bytes`. `loader` is in Mode::kBackground, and keeps its pins.
   MergeStep(MergeProgress progress, size_t max_bytes, const TableLayout& layout, PageLoader& loader)
       : progress_(std::move(progress)), max_bytes_(max_bytes), layout_(layout), loader_(loader) {}
 
-  // Returns false while pages are missing from the loader. Between calls, `table` may get newer runs and have pages
-  // relocated. Its oldest run is the one that the progress refers to.
-  bool load_inputs(const TableDescriptor& table);
+  // Returns false while pages are missing from the loader. Between calls, pages of `trees` may be relocated.
+  bool load_inputs(const MergeTrees& trees);
   // Valid after load_inputs() returned true.
-  [[nodiscard]] size_t get_input_bytes() const { return run_bytes_ + base_bytes_; }
-  // Called once, after load_inputs() returned true for the same `table`.
-  void write_pages(TableDescriptor& table, PageSink& sink);
+  [[nodiscard]] size_t get_input_bytes() const { return source_bytes_ + target_bytes_; }
+  // Called once, after load_inputs() returned true for the same `trees`.
+  void write_pages(MergeTrees& trees, PageSink& sink);
   // Includes this step after write_pages().
   [[nodiscard]] const MergeProgress& get_progress() const { return progress_; }
 
  private:
-  bool collect_rows(const Tree& run);
-  bool collect_run_pages(const Tree& run);
-  [[nodiscard]] bool is_last_step(const Tree& run) const { return progress_.row_count + rows_.size() == run.row_count; }
+  // Sets `end_key_`. Returns false if an interior page is missing.
+  bool choose_key_range(const MergeTrees& trees);
+  bool collect_rows(std::span<const Tree> sources);
+  bool collect_source_pages(std::span<const Tree> sources);
 
   MergeProgress progress_;
   size_t max_bytes_;
   TableLayout layout_;
   PageLoader& loader_;
-  bool has_loaded_rows_ = false;
-  std::vector<Row> rows_;  // Each round of loading the base can only shorten it.
-  size_t run_bytes_ = 0;
-  size_t base_bytes_ = 0;
-  std::vector<PageReference> run_pages_;  // For the last step.
+  std::optional<std::string> end_key_;  // Exclusive. Empty in the last step.
+  std::vector<Row> rows_;               // Each round of loading the target can only shorten it.
+  double source_bytes_per_row_ = 0;     // For each of `rows_`.
+  size_t source_bytes_ = 0;
+  size_t target_bytes_ = 0;
+  std::vector<PageReference> source_pages_;  // For the last step.
 };
 
 }  // namespace fstore

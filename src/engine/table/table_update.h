@@ -2,27 +2,25 @@
 
 #include <vector>
 
+#include "engine/table/merge_policy.h"
 #include "engine/table/tree_writer.h"
 
 namespace fstore {
 
-[[nodiscard]] uint64_t count_run_bytes(const TableDescriptor& table);
-// True if the table's runs are large enough to be merged into its base, even without new rows.
-[[nodiscard]] bool is_merge_overdue(const TableDescriptor& table, const TableLayout& layout);
-
 // Adds one checkpoint's rows to a table: as a new run that absorbs the smaller existing runs or, once the runs are
 // large enough, by merging everything into the leaves of the base that it touches.
 //
-// The pages written are a pure function of the descriptor, the rows, the layout, the scope and the references that the
+// The pages written are a pure function of the constructor's arguments and of the references that the
 // sink returns. A follower relies on that to rebuild them instead of fetching them.
 class TableUpdate {
  public:
-  // kRunsOnly leaves the oldest run of an overdue table to MergeStep.
+  // kRunsOnly leaves a merge that is due to MergeStep.
   enum class Scope : uint8_t { kRunsAndBase, kRunsOnly };
 
-  // `rows` is sorted by key and not empty. `loader` is in Mode::kBackground.
+  // `rows` is sorted by key and not empty. `loader` is in Mode::kBackground. Compactions have reserved the oldest
+  // `reserved_run_count` runs, which stay as they are.
   TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
-              Scope scope = Scope::kRunsAndBase);
+              Scope scope = Scope::kRunsAndBase, size_t reserved_run_count = 0);
 
   [[nodiscard]] bool merges_into_base() const { return merges_into_base_; }
   [[nodiscard]] size_t get_kept_run_count() const { return table_.runs.size() - absorbed_run_count_; }
@@ -34,7 +32,6 @@ class TableUpdate {
   TableDescriptor write_pages(PageSink& sink);
 
  private:
-  void choose_inputs(Scope scope);
   bool load_runs();
 
   TableDescriptor table_;

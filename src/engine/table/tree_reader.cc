@@ -39,15 +39,20 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
 
   Descent(TableQuery& table_query, const Tree& searched_tree)
       : query(&table_query), tree(&searched_tree), subtree(searched_tree.root) {
-    // The interior root of a run has a filter, which usually ends the descent.
-    state = tree != query->trees.base && subtree.level > 0 ? State::kAtFilter : State::kAtPage;
+    state = get_initial_state();
+  }
+
+  // The interior root of a run, or else its parents of leaves, have filters, which usually end the descent.
+  [[nodiscard]] State get_initial_state() const {
+    return tree != query->trees.base && subtree.level > 0 ? State::kAtFilter : State::kAtPage;
   }
 
   // Prefetches what search_page() reads.
   void prefetch_page() const {
     if (address == nullptr) return;
     if (state == State::kAtPage) return prefetch_index(address, subtree, *tree);
-    if (state != State::kAtFilter) return;
+    // The size of any other filter is in its page's header.
+    if (state != State::kAtFilter || tree->root.level != 1) return;
     __builtin_prefetch(address + sizeof(CachedPage) +
                        PageView::get_filter_word_offset(query->key, count_filter_words(tree->row_count)));
   }
@@ -76,6 +81,7 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
       }
     } else {
       state = page.may_contain(query->key) ? State::kPastFilter : State::kAbsent;
+      is_past_filter = is_past_filter || page.has_filter();
       if (state == State::kPastFilter && is_plain) page.prefetch_interior_index(kMaxIndexPrefetchBytes);
     }
     if (!is_plain && state != State::kAbsent) {
@@ -89,13 +95,14 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
     if (entry->is_encoded()) return enter_compact_index_child();
     const PageView page = entry->get_view();
     subtree = get_child_subtree(page, entry_index);
-    state = subtree.is_large_leaf() && page.get_key(entry_index) != query->key.bytes ? State::kAbsent : State::kAtPage;
+    state =
+        subtree.is_large_leaf() && page.get_key(entry_index) != query->key.bytes ? State::kAbsent : get_initial_state();
   }
 
   void enter_compact_index_child() {
     const IndexMatch match = search_compact_index(entry->get_bytes(), query->key.bytes);
     subtree = {match.child, static_cast<uint8_t>(entry->get_view().get_level() - 1)};
-    state = subtree.is_large_leaf() && !match.is_first_key ? State::kAbsent : State::kAtPage;
+    state = subtree.is_large_leaf() && !match.is_first_key ? State::kAbsent : get_initial_state();
   }
 
   // At State::kAtCandidate.
@@ -104,13 +111,11 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
                                : entry->get_view().find_row(query->key, entry_index);
   }
 
-  // True if the key has passed the filter of a run, which then almost certainly has the row.
-  [[nodiscard]] bool is_past_filter() const { return tree != query->trees.base && subtree.level < tree->root.level; }
-
   TableQuery* query;
   const Tree* tree;
   Subtree subtree;
   State state;
+  bool is_past_filter = false;  // The run then almost certainly has the row.
   const char* address = nullptr;
   const CachedPage* entry = nullptr;
   size_t entry_index;
@@ -159,7 +164,7 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
     const Subtree& missing = descent.subtree;
     if (missing.level == 0 && descent.query == query_past_filter) continue;
     if (missing.is_large_leaf() && result.is_missing_page) continue;
-    if (descent.is_past_filter()) query_past_filter = descent.query;
+    if (descent.is_past_filter) query_past_filter = descent.query;
     result.is_missing_page = true;
     ++result.missing_page_count;
     loader.note_missing_page(missing.page);

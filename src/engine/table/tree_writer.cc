@@ -47,8 +47,8 @@ bool is_separate_leaf(const Subtree& subtree, const TableLayout& layout) {
 // Writes the pages of one tree and keeps its totals.
 class TreeWriter {
  public:
-  TreeWriter(Tree& tree, const TableLayout& layout, PageLifetime leaf_lifetime, PageSink& sink)
-      : tree_(tree), layout_(layout), leaf_lifetime_(leaf_lifetime), sink_(sink) {
+  TreeWriter(Tree& tree, TreeKind kind, const TableLayout& layout, PageSink& sink)
+      : tree_(tree), kind_(kind), layout_(layout), sink_(sink) {
     FSTORE_CHECK(layout.is_valid());
   }
 
@@ -56,7 +56,8 @@ class TreeWriter {
     tree_.row_count += rows.size();
     split_into_pages(rows, layout_.page_bytes, 1, [&](std::span<const Row> slice) {
       build_leaf_page(slice, buffer_);
-      output.push_back(write_buffer(slice.front().key, leaf_lifetime_));
+      output.push_back(
+          write_buffer(slice.front().key, kind_ == TreeKind::kBase ? PageLifetime::kLong : PageLifetime::kShort));
     });
   }
 
@@ -67,7 +68,7 @@ class TreeWriter {
     for (const PageReference& leaf : leaves) take_page(leaf, loader)->get_view().append_rows(old_rows);
     tree_.row_count -= old_rows.size();
     std::vector<Row> merged = merge_rows(rows, old_rows);
-    std::erase_if(merged, [](const Row& row) { return row.is_deleted; });
+    if (kind_ == TreeKind::kBase) std::erase_if(merged, [](const Row& row) { return row.is_deleted; });
     write_leaves(merged, output);
   }
 
@@ -112,11 +113,29 @@ class TreeWriter {
       if (const std::span<const Row> child_rows = take_child_rows(page, index, rows); child_rows.empty()) {
         children.push_back({std::string(page.get_key(index)), page.get_child(index)});
       } else {
-        write_interior_pages(page.get_level() - 1, merge_children(page.get_child(index), child_rows, loader), {},
-                             children);
+        const Subtree child = get_child_subtree(page, index);
+        write_interior_pages(child.level, merge_children(child.page, child_rows, loader),
+                             list_filter_rows(child, child_rows, loader), children);
       }
     }
     return children;
+  }
+
+  // Returns rows with the keys that `subtree` has after a merge of `rows`, if it needs a filter of them.
+  [[nodiscard]] std::vector<Row> list_filter_rows(const Subtree& subtree, std::span<const Row> rows,
+                                                  const PageLoader& loader) const {
+    if (kind_ == TreeKind::kBase || subtree.level > 1) return {};
+    std::vector<Row> old_rows;
+    const PageView page = loader.get_pinned_page(subtree.page.key)->get_view();
+    if (page.is_leaf()) page.append_rows(old_rows);
+    for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
+      if (const Subtree leaf = get_child_subtree(page, index); leaf.is_large_leaf()) {
+        old_rows.push_back({page.get_key(index)});
+      } else {
+        loader.get_pinned_page(leaf.page.key)->get_view().append_rows(old_rows);
+      }
+    }
+    return merge_rows(rows, old_rows);
   }
 
   // Adds levels above `pages`, which are at `level`, until one page remains.
@@ -133,13 +152,23 @@ class TreeWriter {
   }
 
  private:
-  // The filter is stored only if one page holds all children.
+  // `filter_rows` is empty, or has all keys below `children`. Returns those for the filter of the parent of `slice`.
+  [[nodiscard]] std::span<const Row> select_filter_rows(uint8_t level, std::span<const ChildEntry> children,
+                                                        std::span<const ChildEntry> slice,
+                                                        std::span<const Row> filter_rows) const {
+    if (layout_.format < StoredFormat::k5)
+      return slice.size() == children.size() ? filter_rows : std::span<const Row>();
+    if (level > 1) return {};
+    TreeNode range{.lower_key = slice.front().first_key};
+    if (&slice.back() != &children.back()) range.upper_key = (&slice.back() + 1)->first_key;
+    return range.select_rows(filter_rows);
+  }
+
   void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                             Children& output) {
     const size_t min_child_count = level < kMaxLevel ? kMinChildCount : SIZE_MAX;
     split_into_pages(children, layout_.page_bytes, min_child_count, [&](std::span<const ChildEntry> slice) {
-      build_interior_page(level, slice, slice.size() == children.size() ? filter_rows : std::span<const Row>(),
-                          buffer_);
+      build_interior_page(level, slice, select_filter_rows(level, children, slice, filter_rows), buffer_);
       output.push_back(write_buffer(slice.front().first_key, PageLifetime::kShort));
     });
   }
@@ -160,8 +189,8 @@ class TreeWriter {
   }
 
   Tree& tree_;
+  TreeKind kind_;
   const TableLayout& layout_;
-  PageLifetime leaf_lifetime_;
   PageSink& sink_;
   std::string buffer_;
 };
@@ -177,46 +206,54 @@ std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> old
 
 Tree write_run(std::span<const Row> rows, const TableLayout& layout, PageSink& sink) {
   Tree run;
-  TreeWriter writer(run, layout, PageLifetime::kShort, sink);
+  TreeWriter writer(run, TreeKind::kRun, layout, sink);
   Children leaves;
   writer.write_leaves(rows, leaves);
   return writer.finish_tree(std::move(leaves), 0, rows);
 }
 
-MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, const TableLayout& layout,
-                              PageLoader& loader) {
-  if (base.is_empty()) return {rows.size()};
+MergeInputs load_merge_inputs(const Tree& tree, TreeKind kind, std::span<const Row> rows, size_t max_bytes,
+                              const TableLayout& layout, PageLoader& loader) {
+  if (tree.is_empty()) return {rows.size()};
   MergeInputs inputs;
-  walk_key_paths(base.root, rows, [&](const Subtree& subtree, std::span<const Row> subtree_rows) {
-    if (inputs.row_count > 0 && inputs.byte_count >= max_bytes) return PageView();
-    if (base.root.level > 0 && is_separate_leaf(subtree, layout)) {
-      inputs.row_count += subtree_rows.size();
-      return PageView();
-    }
+  const auto load_page = [&](const Subtree& subtree) {
+    if (tree.root.level > 0 && is_separate_leaf(subtree, layout)) return PageView();
     const PageView page = loader.find_page(subtree.page);
     if (!page) inputs.is_complete = false;
     inputs.byte_count += subtree.page.get_plain_length();
-    if (page && subtree.level > 0) return page;
-    // Below a missing page, each row may need a page of its own on every level.
-    const size_t max_path_count =
-        subtree.level == 1 ? subtree.page.get_plain_length() / kStoredReferenceBytes : SIZE_MAX;
-    inputs.byte_count += std::min(subtree_rows.size(), max_path_count) * subtree.level * layout.page_bytes;
+    return page;
+  };
+  walk_key_paths(tree.root, rows, [&](const Subtree& subtree, std::span<const Row> subtree_rows) {
+    if (inputs.row_count > 0 && inputs.byte_count >= max_bytes) return PageView();
+    const PageView page = load_page(subtree);
+    if (page && subtree.level == 1 && kind == TreeKind::kRun) {
+      for (size_t index = 0; index < page.get_entry_count(); ++index) load_page(get_child_subtree(page, index));
+    } else if (page && subtree.level > 0) {
+      return page;
+    } else {
+      // Below a missing page, each row may need a page of its own on every level.
+      const size_t max_path_count =
+          subtree.level == 1 ? subtree.page.get_plain_length() / kStoredReferenceBytes : SIZE_MAX;
+      inputs.byte_count += std::min(subtree_rows.size(), max_path_count) * subtree.level * layout.page_bytes;
+    }
     inputs.row_count += subtree_rows.size();
     return PageView();
   });
   return inputs;
 }
 
-Tree merge_into_base(const Tree& base, std::span<const Row> rows, const TableLayout& layout, PageLoader& loader,
-                     PageSink& sink) {
-  Tree merged = base;
-  TreeWriter writer(merged, layout, PageLifetime::kLong, sink);
-  if (base.root.level > 0) {
-    return writer.finish_tree(writer.merge_children(base.root.page, rows, loader), base.root.level - 1, {});
+Tree merge_into_tree(const Tree& tree, TreeKind kind, std::span<const Row> rows, const TableLayout& layout,
+                     PageLoader& loader, PageSink& sink) {
+  FSTORE_CHECK(kind == TreeKind::kBase || layout.format >= StoredFormat::k5);
+  Tree merged = tree;
+  TreeWriter writer(merged, kind, layout, sink);
+  const std::vector<Row> filter_rows = writer.list_filter_rows(tree.root, rows, loader);
+  if (tree.root.level > 0) {
+    return writer.finish_tree(writer.merge_children(tree.root.page, rows, loader), tree.root.level - 1, filter_rows);
   }
   Children leaves;
-  writer.merge_leaves({&base.root.page, base.is_empty() ? 0U : 1U}, rows, loader, leaves);
-  return writer.finish_tree(std::move(leaves), 0, {});
+  writer.merge_leaves({&tree.root.page, tree.is_empty() ? 0U : 1U}, rows, loader, leaves);
+  return writer.finish_tree(std::move(leaves), 0, filter_rows);
 }
 
 }  // namespace fstore

@@ -14,27 +14,33 @@ namespace fstore {
 // A tree's height is therefore logarithmic in the number of leaves that were ever added to it.
 inline constexpr size_t kMinChildCount = 8;
 
+// A run keeps deletions, and has filters.
+enum class TreeKind : uint8_t { kBase, kRun };
+
 // On equal keys the row of `newer` wins.
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
 
-// Writes `rows`, deletions included. If the root is an interior page, it gets a filter.
+// Writes `rows`, deletions included. From stored format 5 on, each parent of leaves gets a filter. Before that, only an
+// interior root does.
 Tree write_run(std::span<const Row> rows, const TableLayout& layout, PageSink& sink);
 
-// The pages of a base that merging some rows reads.
+// The pages of a tree that merging some rows reads.
 struct MergeInputs {
   size_t row_count = 0;
   size_t byte_count = 0;    // An upper bound while pages are missing.
   bool is_complete = true;  // False if pages are missing from the loader.
 };
 
-// Pins the input pages for a prefix of `rows`, which ends after the leaf at which they reach `max_bytes`. `rows` and
-// the prefix are not empty. `loader` is in Mode::kBackground.
-MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, const TableLayout& layout,
-                              PageLoader& loader);
+// Pins the input pages for a prefix of `rows`, which ends after the leaf at which they reach `max_bytes`. In a run, the
+// siblings of each leaf are inputs too, for their parent's filter. `rows` and the prefix are not empty. `loader` is in
+// Mode::kBackground.
+MergeInputs load_merge_inputs(const Tree& tree, TreeKind kind, std::span<const Row> rows, size_t max_bytes,
+                              const TableLayout& layout, PageLoader& loader);
 
-// Applies `rows` to `base`, rewriting only the pages on their paths, which load_merge_inputs() has pinned. From stored
+// Applies `rows` to `tree`, rewriting only the pages on their paths, which load_merge_inputs() has pinned. From stored
 // format 2 on, a large leaf is neither read nor rewritten for its neighbors, and gets a parent instead of being a root.
-Tree merge_into_base(const Tree& base, std::span<const Row> rows, const TableLayout& layout, PageLoader& loader,
-                     PageSink& sink);
+// TreeKind::kRun needs stored format 5.
+Tree merge_into_tree(const Tree& tree, TreeKind kind, std::span<const Row> rows, const TableLayout& layout,
+                     PageLoader& loader, PageSink& sink);
 
 }  // namespace fstore

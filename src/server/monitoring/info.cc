@@ -23,7 +23,7 @@ uint64_t sum_counters(const ServerState& context, absl::FunctionRef<const Counte
 }
 
 template <typename Histogram>
-HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCounters::* histogram) {
+HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCounters::*histogram) {
   HistogramCounts sum;
   for (const WorkerCounters& counters : context.counters) sum += (counters.*histogram).get_counts();
   return sum;
@@ -140,7 +140,9 @@ InfoSection describe_adoption(const Engine& engine, const NodeCondition& conditi
   return section.take_section();
 }
 
-InfoSection describe_checkpoints(const DurationSummary& summary, const InfoState& state) {
+InfoSection describe_checkpoints(const BackgroundTimes& times, const InfoState& state) {
+  const DurationSummary summary = times.checkpoint.get_summary();
+  const MergeStatistics::Backlog backlog = times.merges.get_backlog();
   SectionBuilder section("Checkpoints");
   section.add_duration("checkpoint_lag_ms", state.checkpoint_lag,
                        "Time since the node applied the oldest write that is in no adopted checkpoint.");
@@ -148,6 +150,15 @@ InfoSection describe_checkpoints(const DurationSummary& summary, const InfoState
                      "1 on a primary whose checkpoint lag exceeds 10 s and ten checkpoint intervals.");
   section.add_number("checkpoints_written_total", summary.count, "Checkpoints that this node published.");
   section.add_statistics("checkpoint_write", summary, "Time from a frozen memtable to the published checkpoint.");
+  section.add_number("merge_pending_bytes", backlog.pending_bytes,
+                     "On the primary, the runs that are waiting to be merged into their tables' bases.");
+  section.add_number("merge_backlog_bytes", backlog.backlog_bytes,
+                     "The part of them that merges are behind with. Writes to those tables slow down as it grows.");
+  section.add_number("merge_limited_tables", backlog.limited_table_count,
+                     "Tables whose write rate has a limit because of their backlog.");
+  section.add_number("merge_max_runs", backlog.max_run_count, "The most runs that a table with pending merges has.");
+  section.add_number("merge_input_bytes_total", times.merges.get_input_bytes(),
+                     "Uncompressed bytes that compactions have read.");
   return section.take_section();
 }
 
@@ -484,7 +495,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_replication(context.info),
       describe_log(condition.status),
       describe_adoption(engine, condition),
-      describe_checkpoints(engine.get_background_times().checkpoint.get_summary(), context.info),
+      describe_checkpoints(engine.get_background_times(), context.info),
       describe_clients(context),
       describe_security(context),
       describe_latency(context),

@@ -16,6 +16,7 @@ constexpr Duration kRolePollInterval = 10ms;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
 constexpr size_t kBackgroundDiskDepth = 4;
+constexpr size_t kMaxCheckpointWorkerCount = 4;
 constexpr std::string_view kHotPageDirectoryName = "fstore-hot-pages";
 
 // A process with other options may have left them, and no purge would reach them.
@@ -29,6 +30,26 @@ Status delete_unused_hot_pages(const std::filesystem::path& directory) {
   return make_error(ErrorCode::kPermissionDenied, "{}", message);
 }
 
+size_t count_checkpoint_workers(const NodeOptions& options) {
+  return options.is_promotable() ? std::clamp<size_t>(count_usable_cpus() / 2, 1, kMaxCheckpointWorkerCount) : 0;
+}
+
+std::vector<Executor*> list_executors(std::vector<EventLoop>& loops) {
+  std::vector<Executor*> executors;
+  executors.reserve(loops.size());
+  for (EventLoop& loop : loops) executors.push_back(&loop);
+  return executors;
+}
+
+// A merge takes up to hundreds of milliseconds, for which a reader on the same CPU must not wait.
+void start_checkpoint_workers(std::vector<EventLoop>& loops, std::string_view name) {
+  for (size_t index = 0; index < loops.size(); ++index) {
+    loops[index].enable_time_slicing();
+    loops[index].post(lower_current_thread_priority_slightly);
+    loops[index].start_thread(fmt::format("{}-{}", name, index));
+  }
+}
+
 bool has_connection_since(const ClientRegistry& clients, TimePoint start_time) {
   return std::ranges::any_of(clients.list_clients(),
                              [&](const auto& client) { return client->get_connection_time() > start_time; });
@@ -39,6 +60,8 @@ bool has_connection_since(const ClientRegistry& clients, TimePoint start_time) {
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
                          std::unique_ptr<ObjectStore> store)
     : reader_loops_(options.thread_count),
+      flush_loops_(count_checkpoint_workers(options.node)),
+      compaction_loops_(flush_loops_.size()),
       transport_(options.server.security),
       store_(std::move(store)),
       heap_(open_jemalloc_heap()) {
@@ -57,12 +80,20 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
     for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_})
       disk_->attach_loop(*loop, kBackgroundDiskDepth);
   }
-  std::vector<Executor*> readers;
-  readers.reserve(reader_loops_.size());
-  for (EventLoop& loop : reader_loops_) readers.push_back(&loop);
-  node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
-                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get(), readers,
-                                              hot_page_disk_.get(), hot_pages, unused_hot_page_status});
+  node_.emplace(options.node, NodeEnvironment{*store_,
+                                              transport_,
+                                              control_loop_,
+                                              fetch_loop_,
+                                              adoption_loop_,
+                                              checkpoint_loop_,
+                                              warm_loop_,
+                                              disk_.get(),
+                                              heap_.get(),
+                                              list_executors(reader_loops_),
+                                              hot_page_disk_.get(),
+                                              hot_pages,
+                                              unused_hot_page_status,
+                                              {list_executors(flush_loops_), list_executors(compaction_loops_)}});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, BackgroundLoops{adoption_loop_, checkpoint_loop_, warm_loop_},
@@ -78,6 +109,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   adoption_loop_.start_thread("adoption");
   checkpoint_loop_.start_thread("checkpoint");
   warm_loop_.start_thread("warm");
+  start_checkpoint_workers(flush_loops_, "flush");
+  start_checkpoint_workers(compaction_loops_, "compaction");
   const CpuList cpus = options.reader_cpus.empty() ? select_thread_cpus(reader_loops_.size()) : options.reader_cpus;
   for (size_t index = 0; index < reader_loops_.size(); ++index) {
     reader_loops_[index].post([cpus, index] { pin_current_thread(cpus, index); });
@@ -87,7 +120,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
 
 NodeProcess::~NodeProcess() {
   monitor_->stop();
-  for (EventLoop& loop : reader_loops_) loop.stop();
+  for (std::vector<EventLoop>* loops : {&reader_loops_, &flush_loops_, &compaction_loops_}) {
+    for (EventLoop& loop : *loops) loop.stop();
+  }
   for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
   // Their threads complete futures that the node's coroutines wait for, so they end first.
   store_.reset();

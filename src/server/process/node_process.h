@@ -51,6 +51,9 @@ class NodeProcess {
   EventLoop checkpoint_loop_;
   EventLoop warm_loop_;
   std::vector<EventLoop> reader_loops_;
+  // Empty unless the node can become the primary.
+  std::vector<EventLoop> flush_loops_;
+  std::vector<EventLoop> compaction_loops_;
 
   SocketTransport transport_;
   std::unique_ptr<ObjectStore> store_;

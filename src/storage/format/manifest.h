@@ -1,6 +1,8 @@
 // The versioned metadata of checkpoints.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -117,6 +119,8 @@ struct TableLayout {
   // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
   uint32_t merge_threshold_bytes = 256 * kKiB;
   StoredFormat format = StoredFormat::k1;  // Never above that of the root.
+  // From stored format 5 on, the runs that a checkpoint's new run may absorb. Compactions combine the larger ones.
+  uint32_t max_absorbed_bytes = kMiB;
 
   [[nodiscard]] bool is_valid() const {
     return page_bytes > 0 && page_bytes <= kMaxPageBytes && max_run_count > 0 && is_known_format(format);
@@ -124,7 +128,22 @@ struct TableLayout {
   static void visit_fields(auto& self, auto& archive) {
     archive(self.page_bytes, self.max_run_count, self.merge_threshold_bytes);
     if (archive.get_version() >= 2) archive(self.format);
+    if (archive.get_version() >= 3) archive(self.max_absorbed_bytes);
   }
+};
+
+// Consecutive runs of a table. Index 0 is the oldest run, so a new run changes no index.
+struct RunRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  [[nodiscard]] uint32_t get_run_count() const { return end - begin; }
+  // Newest first. Runs that `table` lacks are left out.
+  [[nodiscard]] std::span<const Tree> select_runs(const TableDescriptor& table) const {
+    const size_t end_index = std::min<size_t>(end, table.runs.size());
+    return std::span(table.runs).last(end_index).first(end_index - std::min<size_t>(begin, end_index));
+  }
+  static void visit_fields(auto& self, auto& archive) { archive(self.begin, self.end); }
 };
 
 struct TablePages {
@@ -132,25 +151,31 @@ struct TablePages {
   std::vector<PageReference> updated;    // Written for the table's new rows, in order.
   std::vector<PageReference> relocated;  // Interior pages rewritten because a descendant moved to another pack.
   std::vector<PageKey> obsolete;
+  // From stored format 5 on: the runs that the new rows were allowed to absorb, or those that a merge step read.
+  RunRange source_runs;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.table, self.updated, self.relocated, self.obsolete);
+    if (archive.get_version() >= 3) archive(self.source_runs);
   }
 };
 
 // The pages that a checkpoint wrote and replaced. It serves only to keep caches warm.
 struct PageList {
   static constexpr ObjectType kType = ObjectType::kPageList;
-  static constexpr uint8_t kNewestVersion = 2;
+  static constexpr uint8_t kNewestVersion = 3;
   TableLayout layout;
   std::vector<TablePages> tables;
 
-  // A table's second entry, which follows its first, has the pages of a merge of part of its oldest run into its base.
+  // Each further entry of a table, which follows its first, has the pages of one step of a compaction.
   // `entry` is an element of `tables`.
   [[nodiscard]] bool is_merge_step(const TablePages& entry) const {
     return &entry != tables.data() && (&entry - 1)->table == entry.table;
   }
-  [[nodiscard]] uint8_t get_version() const { return layout.format == StoredFormat::k1 ? 1 : 2; }
+  [[nodiscard]] uint8_t get_version() const {
+    if (layout.format >= StoredFormat::k5) return 3;
+    return layout.format == StoredFormat::k1 ? 1 : 2;
+  }
   [[nodiscard]] bool is_valid() const { return layout.is_valid(); }
   static void visit_fields(auto& self, auto& archive) { archive(self.layout, self.tables); }
 };

@@ -66,6 +66,7 @@ class PageView {
   // For interior pages.
   [[nodiscard]] PageReference get_child(size_t index) const { return load_reference(get_row(index).value.data()); }
 
+  [[nodiscard]] bool has_filter() const { return get_header().filter_word_count > 0; }
   // False only if the page has a filter that excludes the key from its subtree.
   [[nodiscard]] bool may_contain(const HashedKey& key) const {
     const size_t word_count = get_header().filter_word_count;

@@ -5,7 +5,7 @@
 namespace fstore {
 namespace {
 
-TEST(MergeStepTest, StepIsLoadedAgainIfARelocatedPageIsUnreadable) {
+TEST(MergeStepTest, StepIsBuiltAgainIfItsTreesHaveBeenRelocated) {
   TestDatabase database;
   database.create_table("t");
   for (const int row_count : {1000, 1}) {
@@ -22,9 +22,10 @@ TEST(MergeStepTest, StepIsLoadedAgainIfARelocatedPageIsUnreadable) {
   const CheckpointContext context{pages.store, errors, roots, pages.fetcher, database.follower};
   const CheckpointOptions options{.layout = {.page_bytes = 128}};
   BackgroundReader reader(pages.fetcher);
-  MergeBacklog backlog(context, options, reader);
+  PackWriter packs(pages.store, errors, make_pack_id(3, 0), 16 * kKiB, 1'000'000);
+  MergeBacklog backlog(context, options, reader, packs);
   const auto wait_for_step = [&] {
-    return pages.scheduler.run_until([&] { return !backlog.list_loaded_tables().empty(); }, 1min);
+    return pages.scheduler.run_until([&] { return !backlog.list_staged_tables().empty(); }, 1min);
   };
   pages.executor.post([&] {
     backlog.start();
@@ -33,15 +34,13 @@ TEST(MergeStepTest, StepIsLoadedAgainIfARelocatedPageIsUnreadable) {
   });
   ASSERT_TRUE(wait_for_step());
 
-  // A relocation has replaced the root since the step was loaded, and the store does not deliver the new one.
+  // A relocation has replaced the root since the step was built.
   ++entry.descriptor.base.root.page.key.id;
   entry.descriptor.base.root.page.pack = make_pack_id(2, 0);
-  PackWriter packs(pages.store, errors, make_pack_id(3, 0), 16 * kKiB);
-  uint64_t next_page_id = 1'000'000;
-  CheckpointBuilder builder(context, options.layout, catalog, packs, next_page_id, {}, {}, {.backlog = &backlog});
+  CheckpointBuilder builder(context, options.layout, catalog, packs, {}, {}, {.backlog = &backlog});
   const Manifest manifest = pages.scheduler.run_task(pages.executor, builder.build_checkpoint()).manifest;
   ASSERT_THAT(manifest.tables, testing::IsEmpty());
-  ASSERT_THAT(backlog.list_loaded_tables(), testing::IsEmpty());
+  ASSERT_THAT(backlog.list_staged_tables(), testing::IsEmpty());
 
   pages.executor.post([&] { backlog.apply_manifest(manifest); });
   EXPECT_TRUE(wait_for_step());

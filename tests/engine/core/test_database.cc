@@ -70,7 +70,7 @@ void TestDatabase::write_checkpoint() {
   const auto snapshot = primary_.get_snapshot();
   Catalog catalog = get_catalog();
   CheckpointBuilder builder({pages.store, errors_, roots_, primary_fetcher_, primary_}, {.page_bytes = 128}, catalog,
-                            packs_, next_page_id_, snapshot->get_frozen_memtables(0, UINT64_MAX), {});
+                            packs_, snapshot->get_frozen_memtables(0, UINT64_MAX), {});
   manifests_.push_back(pages.scheduler.run_task(pages.executor, builder.build_checkpoint()).manifest);
   pages.scheduler.run_task(pages.executor, packs_.flush_packs());
   ASSERT_TRUE(primary_.commit_adoption(AdoptionPlan::prepare(*snapshot, catalog)));

@@ -75,7 +75,6 @@ class TestDatabase {
   ErrorReporter errors_;
   RootTracker roots_{pages.store, errors_};
   PackWriter packs_{pages.store, errors_, make_pack_id(1, 0), 16 * kKiB};
-  uint64_t next_page_id_ = 1;
   TableId next_table_id_ = 1;
 
   std::deque<std::string> record_strings_;

@@ -14,7 +14,7 @@ TEST(LargeRunTest, FilterDoesNotShrinkMergeSteps) {
   table.apply_changes(changes);
   ASSERT_GT(table.descriptor.runs.back().root.page.get_plain_length(), kStepBytes / 4);
   table.apply_merge_step(kStepBytes);
-  EXPECT_GT(table.progress.row_count * get_stored_size(Row{"0000000", "v"}), kStepBytes / 8);
+  EXPECT_GT(table.progress.byte_count, kStepBytes / 8);
 }
 
 TEST(LargeRunTest, UpdateOfTableThatCannotMergeReadsBoundedBytes) {
@@ -25,7 +25,7 @@ TEST(LargeRunTest, UpdateOfTableThatCannotMergeReadsBoundedBytes) {
   TableDescriptor table;  // Only the sizes of its runs are real.
   uint64_t written_bytes = 0;
   for (uint64_t index = 0; index < kUpdateCount; ++index) {
-    const TableUpdate update(table, {{"key", value}}, {.format = kNewestStoredFormat}, loader,
+    const TableUpdate update(table, {{"key", value}}, {.format = StoredFormat::k4}, loader,
                              TableUpdate::Scope::kRunsOnly);
     const uint64_t total_bytes = count_run_bytes(table) + value.size();
     table.runs.erase(table.runs.begin(), table.runs.end() - static_cast<ptrdiff_t>(update.get_kept_run_count()));

@@ -61,26 +61,29 @@ struct StoredTable {
     std::vector<Row> rows;
     for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableUpdate update(descriptor, rows, layout, loader, scope);
+    TableUpdate update(descriptor, rows, layout, loader, scope, reserved_run_count);
     pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
     descriptor = update.write_pages(sink);
     sink.finish_pack();
   }
 
-  // Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
-  size_t apply_merge_step(size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
+  // Merges `source_runs`. Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
+  size_t apply_merge_step(
+      size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
     MergeStep step(progress, max_bytes, layout, loader);
     size_t fetched_bytes = 0;
     const auto load_inputs = [&] {
-      const bool is_complete = step.load_inputs(descriptor);
+      const bool is_complete = step.load_inputs(MergeTrees::select_trees(descriptor, source_runs));
       fetched_bytes += loader.get_missing_bytes();
       return is_complete;
     };
     pages.repeat_with_fetches(loader, load_inputs);
     interleave();
     pages.repeat_with_fetches(loader, load_inputs);
-    step.write_pages(descriptor, sink);
+    MergeTrees trees = MergeTrees::select_trees(descriptor, source_runs);
+    step.write_pages(trees, sink);
+    trees.replace_trees(descriptor, source_runs);
     sink.finish_pack();
     progress = step.get_progress();
     return fetched_bytes;
@@ -154,6 +157,8 @@ struct StoredTable {
   AccountingSink sink{pages.bucket};
   TableDescriptor descriptor;
   TableUpdate::Scope scope = TableUpdate::Scope::kRunsAndBase;
+  RunRange source_runs{0, 1};
+  size_t reserved_run_count = 0;
   MergeProgress progress;
 };
 

@@ -99,6 +99,40 @@ TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) 
   EXPECT_EQ(table.descriptor.base.row_count, model.size());
 }
 
+TEST_P(TableModelTest, MatchesModelThroughStepsOfAnyConsecutiveRuns) {
+  const uint32_t seed = GetParam();
+  std::mt19937_64 random(seed);
+  StoredTable table({32U << (seed % 3 * 3), 64, 0, kNewestStoredFormat, 0}, 8 * kKiB);
+  table.scope = TableUpdate::Scope::kRunsOnly;
+  RowModel model;
+  for (int round = 0; round < 5 && !HasFailure(); ++round) {
+    for (size_t count = 1 + random() % 3; count > 0; --count) {
+      const Changes changes = generate_changes(random, 1 + random() % 300, seed);
+      apply_to_model(changes, model);
+      table.apply_changes(changes);
+    }
+    const auto run_count = static_cast<uint32_t>(table.descriptor.runs.size());
+    const auto begin = static_cast<uint32_t>(random() % run_count);
+    table.source_runs = {begin, begin + 1 + static_cast<uint32_t>(random() % (run_count - begin))};
+    table.progress = {};
+    // The others are abandoned, as in a failover.
+    const bool finishes = random() % 4 != 0;
+    do {
+      table.apply_merge_step(1 + random() % (32 * kKiB), [&] {
+        const auto& packs = table.sink.pack_pages;
+        if (random() % 4 != 0) return;
+        table.evacuate_pack(std::next(packs.begin(), static_cast<ptrdiff_t>(random() % packs.size()))->first);
+      });
+      table.check_accounting();
+      table.check_reads(model, random);
+    } while (finishes && table.descriptor.runs.size() == run_count && !HasFailure());
+    // A filter that lacks a key would reveal an older version.
+    Snapshot snapshot;
+    snapshot.handles.insert_or_assign(1, new TableHandle(table.descriptor));
+    for (const auto& [key, value] : model) ASSERT_TRUE(read_table(table.pages, snapshot, 1, key) == value);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 24U));
 
 TEST(TableTest, StoresLargestKeyAndValue) {

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "admission/fair_semaphore.h"
+#include "cluster/checkpoint/background_reader.h"
+#include "cluster/checkpoint/checkpoint_context.h"
+#include "cluster/checkpoint/pack_writer.h"
+#include "cluster/checkpoint/worker_pool.h"
+#include "engine/table/merge_step.h"
+
+namespace fstore {
+
+// Runs compactions beside the checkpoints. A compaction merges consecutive runs into the next older tree, in steps.
+// A step loads its inputs and builds its pages on a worker, within a memory budget. A checkpoint installs the steps
+// that are staged by then, and waits for no read. See journal/compaction.md.
+//
+// A table may have several compactions, on different trees. Apart from their steps, only relocation changes those
+// trees.
+class Compactor {
+ public:
+  // The references outlive it. It is used on the executor that calls start().
+  Compactor(const CheckpointContext& context, const CheckpointOptions& options, BackgroundReader& reader,
+            const PackWriter& packs)
+      : context_(context), options_(options), reader_(reader), packs_(packs), workers_(context.workers.compaction) {}
+  void start() { tasks_.spawn(start_steps()); }
+
+  struct TableState {
+    // The runs from the oldest up to the newest one that a compaction uses, and those below the oldest such run.
+    uint32_t reserved_run_count = 0;
+    uint32_t free_oldest_run_count = UINT32_MAX;
+    uint64_t merged_bytes = 0;  // Of the runs' rows that are in the base already.
+    bool is_unreadable = false;
+  };
+  // Estimates of what the compactions have yet to read, apart from those with unreadable inputs.
+  struct PendingBytes {
+    uint64_t next_steps = 0;
+    uint64_t all_steps = 0;
+  };
+
+  [[nodiscard]] bool is_empty() const { return tables_.empty(); }
+  [[nodiscard]] TableState get_table_state(TableId table) const;
+  [[nodiscard]] std::vector<TableId> list_staged_tables() const;
+  [[nodiscard]] PendingBytes estimate_pending_bytes() const;
+  // Of all steps so far.
+  [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_; }
+
+  // These are called between checkpoints, with descriptors whose pages are durable. The first returns the compaction's
+  // estimates. No other compaction uses its trees.
+  PendingBytes add_compaction(TableId table, const TableDescriptor& descriptor, RunRange source_runs);
+  void update_table(TableId table, const TableDescriptor& descriptor);
+  void remove_table(TableId table);
+  void clear_tables();
+  // Follows the updates of a checkpoint.
+  void resume_compactions();
+
+  // For a checkpoint that relocates pages of `table`. It resumes when no worker builds a step of the table, and none
+  // starts to before resume_compactions().
+  Task<> suspend_table(TableId table);
+  // Applies one staged step to `descriptor`, and returns its source runs. Empty if there is none. The newest runs go
+  // first, so the results of consecutive calls all refer to the first `descriptor`.
+  std::optional<RunRange> install_step(TableId table, TableDescriptor& descriptor, PackSink& sink);
+
+ private:
+  struct Step;
+  enum class State : uint8_t { kIdle, kQueued, kLoading, kBuilding, kStaged, kUnreadable };
+  struct Compaction {
+    RunRange source_runs;
+    MergeTrees trees;
+    MergeProgress progress;
+    State state = State::kIdle;
+    size_t reserved_bytes = 0;
+    // Set by a failed read. It limits the steps and grows with each, so that a damaged table takes little of the
+    // budget.
+    std::optional<size_t> retry_step_bytes;
+    std::shared_ptr<Step> step;  // In State::kStaged.
+    TaskGroup task;
+  };
+
+  [[nodiscard]] PendingBytes estimate_pending_bytes(const Compaction& compaction) const;
+  void enqueue_step(TableId table, Compaction& compaction);
+  void set_reserved_bytes(Compaction& compaction, size_t byte_count);
+  Task<> start_steps();
+  Task<> run_step(TableId table, Compaction& compaction, size_t max_bytes);
+  Task<bool> try_build_step(TableId table, Compaction& compaction, std::shared_ptr<Step> step);
+
+  CheckpointContext context_;
+  const CheckpointOptions& options_;
+  BackgroundReader& reader_;
+  const PackWriter& packs_;
+  WorkerPool workers_;
+  FairSemaphore idle_workers_{"a compaction thread", workers_.get_worker_count()};
+  Signal queue_changed_;  // Or the reserved bytes.
+  Signal step_built_;
+  Signal resumed_;
+  // Merges of runs go first: they are short, and bound the runs that reads visit. Both may name tables that have no
+  // queued step any more.
+  std::deque<TableId> run_queue_;
+  std::deque<TableId> base_queue_;
+  std::set<TableId> suspended_tables_;
+  size_t reserved_bytes_ = 0;
+  uint64_t input_bytes_ = 0;
+  std::map<TableId, std::list<Compaction>> tables_;  // No list is empty.
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore
