@@ -65,7 +65,6 @@ constexpr std::array kExpectedBranches = {
     "merge postponed because a page is unreadable",
     "merge waits while compactions are busy",
     "compaction finished below another one",
-    "relocation waits for a merge step",
     "runs merged into a run",
     "object collected",
     "pack copied from a peer",

@@ -203,9 +203,9 @@ void RoleDriver::start_leading(const Leadership& leadership) {
   is_primary_ = true;
   replica_.engine.certify_freshness(leadership.log_end.get_freshness());
   replica_.errors.mark_started();
-  components_.primary =
-      std::make_unique<Primary>(replica_, log_, options_.get_primary_options(), leadership, *components_.publisher,
-                                *options_.tenants, log_capacity_, environment_.checkpoint, environment_.checkpoint_workers, random_());
+  components_.primary = std::make_unique<Primary>(replica_, log_, options_.get_primary_options(), leadership,
+                                                  *components_.publisher, *options_.tenants, log_capacity_,
+                                                  environment_.checkpoint, environment_.checkpoint_workers, random_());
   coordinator_link_.emplace(components_.publisher->get_cache_coordinator(), replica_.membership);
   const std::string& predecessor = leadership.predecessor_address;
   role_tasks_.spawn(veto_takeovers(!predecessor.empty() && predecessor != options_.advertise_address));

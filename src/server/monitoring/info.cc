@@ -23,7 +23,7 @@ uint64_t sum_counters(const ServerState& context, absl::FunctionRef<const Counte
 }
 
 template <typename Histogram>
-HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCounters::*histogram) {
+HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCounters::* histogram) {
   HistogramCounts sum;
   for (const WorkerCounters& counters : context.counters) sum += (counters.*histogram).get_counts();
   return sum;
@@ -489,25 +489,24 @@ std::vector<InfoSection> collect_info(ServerState& context) {
   const NodeCondition condition = get_node_condition(context);
   const Engine& engine = context.node.get_engine();
   const PageCache& cache = context.node.get_page_fetcher().get_cache();
-  std::vector<InfoSection> sections = {
-      describe_server(condition, context.info),
-      describe_health(context.info),
-      describe_replication(context.info),
-      describe_log(condition.status),
-      describe_adoption(engine, condition),
-      describe_checkpoints(engine.get_background_times(), context.info),
-      describe_clients(context),
-      describe_security(context),
-      describe_latency(context),
-      describe_slow_seconds(context.info.flight_recorder),
-      describe_queues(context, condition.status),
-      describe_tenants(context.info),
-      describe_store(condition.status, engine),
-      describe_memory(context, cache, condition),
-      describe_cpu(context.info),
-      describe_coverage(condition.status.disk, *condition.status.placement),
-      describe_disk_cache(condition.status.disk),
-      describe_peers(condition.status.peers)};
+  std::vector<InfoSection> sections = {describe_server(condition, context.info),
+                                       describe_health(context.info),
+                                       describe_replication(context.info),
+                                       describe_log(condition.status),
+                                       describe_adoption(engine, condition),
+                                       describe_checkpoints(engine.get_background_times(), context.info),
+                                       describe_clients(context),
+                                       describe_security(context),
+                                       describe_latency(context),
+                                       describe_slow_seconds(context.info.flight_recorder),
+                                       describe_queues(context, condition.status),
+                                       describe_tenants(context.info),
+                                       describe_store(condition.status, engine),
+                                       describe_memory(context, cache, condition),
+                                       describe_cpu(context.info),
+                                       describe_coverage(condition.status.disk, *condition.status.placement),
+                                       describe_disk_cache(condition.status.disk),
+                                       describe_peers(condition.status.peers)};
   if (condition.is_serving) {
     const ReadSection section(context.info.reader);
     sections.push_back(describe_snapshot(*engine.get_readable_snapshot(), context.info.executor->get_time()));

@@ -224,7 +224,7 @@ TEST_F(CheckpointerTest, FollowerRebuildsPagesBesideLargeRowWithoutFetching) {
 }
 
 TEST_F(CheckpointerTest, FollowerRebuildsMostLeavesOfMergeSteps) {
-  options_.node.primary.checkpoint.pack_bytes = 16 * kKiB;
+  options_.node.primary.checkpoint.pack_bytes = 4 * kKiB;
   options_.node.primary.checkpoint.layout = {.page_bytes = 2 * kKiB, .merge_threshold_bytes = 0};
   options_.node.primary.checkpoint.retention = 10min;  // No relocation.
   start_cluster();

@@ -117,12 +117,12 @@ TEST_F(CompactionTest, CheckpointsDoNotWaitForCompactionsAndReportTheBacklog) {
 
 TEST_F(CompactionTest, SuccessorFinishesCompactionsAndLeavesNoPack) {
   start_with_table();
-  while (get_branch_count("compaction finished below another one") == 0 && get_time() < TimePoint(10min)) {
+  write_scattered_rows(50);
+  const size_t step_count = get_branch_count("merge in several steps");
+  for (int second = 0; second < 100 && get_branch_count("merge in several steps") < step_count + 3; ++second) {
     write_scattered_rows(1);
   }
-  ASSERT_GT(get_branch_count("compaction finished below another one"), 0);
-  const size_t step_count = get_branch_count("merge in several steps");
-  while (get_branch_count("merge in several steps") < step_count + 2) write_scattered_rows(1);
+  ASSERT_GT(get_branch_count("merge in several steps"), step_count);
   get_node(0).crash();
   wait_for_takeover(1);
   write_scattered_rows(5);

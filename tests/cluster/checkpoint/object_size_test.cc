@@ -52,6 +52,7 @@ TEST_F(ManifestSizeTest, RewritingPacksOfTinyTablesChangesFewTablesPerCheckpoint
 }
 
 TEST_F(ManifestSizeTest, MergeBacklogLoadsFewTinyTablesAtATime) {
+  options_.node.memory_cache_bytes = 2 * kMiB;  // For the smallest merge budget.
   start_cluster();
   constexpr size_t kTableCount = 1000;
   for (size_t index = 0; index < kTableCount; ++index) {

@@ -88,7 +88,7 @@ class MergeBacklogTest : public ClusterFixture {
     fill_table("t", kRowCount, 'a');
     wait_for_checkpoint();
     hold_reads_of_current_packs(0);
-    fill_table("t", kRowCount / 2, 'b', 2);
+    fill_table("t", kRowCount, 'b');
     wait_for_checkpoint();
   }
 

@@ -68,8 +68,7 @@ struct StoredTable {
   }
 
   // Merges `source_runs`. Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
-  size_t apply_merge_step(
-      size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
+  size_t apply_merge_step(size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
     MergeStep step(progress, max_bytes, layout, loader);
     size_t fetched_bytes = 0;
