@@ -30,7 +30,7 @@ def test_small_writes_commit_while_a_burst_waits_for_the_merges_of_their_table(c
         {"fault": "stall", "methods": ["GET"], "key_contains": key} for key in cluster.store.list_objects("packs/")
     ]
     cluster.page_store.set_faults(*stalls)
-    primary.wait_for_checkpoint(writer.write(*make_put(range(0, 40_000, 2), value)))
+    primary.wait_for_checkpoint(writer.write(*make_put(range(40_000), value)))
 
     writer.send(*make_put(range(1, 2000, 2), value))
     for key in range(20):
