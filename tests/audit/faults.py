@@ -103,6 +103,9 @@ class Audit:
         self._access, self._security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
         self._nodes = self._start_nodes()
         self._client_options = self._access.get_client_options(ADMINISTRATOR)
+        if cluster.uses_log_nodes:
+            names = self._security_options.keys() & {"users_file", "tls_cert", "tls_key"}
+            cluster.enable_log_nodes({name: self._security_options[name] for name in names}, **self._client_options)
         tools = Tools(
             cluster.binary,
             format_store_url(cluster.store_port),
@@ -137,6 +140,8 @@ class Audit:
             self._block_random_links,
             self._interrupt_store,
         ]
+        if self._cluster.log_nodes:
+            faults += [self._pause_log_nodes, self._kill_log_nodes, self._lose_zone, self._kill_all_machines]
         if is_long:
             faults += [self._fill_store, self._reject_primary_writes, self._overload_reads, self._overload_writes]
         return faults
@@ -316,6 +321,40 @@ class Audit:
             node.kill()
         for node in self._nodes:
             self._damage_cache(node, damage_directory)
+            node.restart()
+
+    def _choose_log_nodes(self) -> list[Node]:
+        return self._random.sample(self._cluster.log_nodes, self._random.randint(1, 3))
+
+    def _pause_log_nodes(self) -> None:
+        log_nodes = self._choose_log_nodes()
+        for node in log_nodes:
+            node.pause()
+        self._hold_fault()
+        for node in log_nodes:
+            node.resume()
+
+    def _kill_log_nodes(self) -> None:
+        log_nodes = self._choose_log_nodes()
+        for node in log_nodes:
+            node.kill()
+        self._hold_fault()
+        for node in log_nodes:
+            node.restart()
+
+    def _lose_zone(self) -> None:
+        """Kills the primary and a log node, which returns with an empty disk."""
+        primary, log_node = self._find_primary(), self._random.choice(self._cluster.log_nodes)
+        log_node.kill()
+        self._restart_node(primary)
+        self._cluster.get_log_file_path(log_node).unlink()
+        log_node.restart()
+
+    def _kill_all_machines(self) -> None:
+        for node in self._cluster.log_nodes:
+            node.kill()
+        self._kill_all_nodes()
+        for node in self._cluster.log_nodes:
             node.restart()
 
     def _terminate_primary(self) -> None:

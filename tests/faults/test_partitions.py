@@ -13,6 +13,7 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
+@pytest.mark.store_commits
 def test_followers_cut_off_from_the_primary_stay_fresh_from_the_store(scenario, direction):
     for primary in scenario.run_rounds(promotable_count=0, use_proxies=True):
         primary.peer_proxy.block(direction)
@@ -38,7 +39,10 @@ def test_primary_cut_off_from_the_store_is_replaced(scenario, direction):
     for primary in scenario.run_rounds(use_proxies=True):
         client = primary.connect()
         primary.store_proxy.block(direction)
-        assert get_error_code(client.call("ROW.PUT", MARKER_TABLE, "unacknowledged", "value"))
+        if scenario.cluster.log_nodes:
+            scenario.write_marker([primary])
+        else:
+            assert get_error_code(client.call("ROW.PUT", MARKER_TABLE, "unacknowledged", "value"))
         key, _ = scenario.write_marker(scenario.get_other_nodes(primary))
         reply = client.call("ROW.GET", MARKER_TABLE, key, "LATEST")
         assert get_error_code(reply) in ("STALE", "LOADING", "UNAVAILABLE") or reply[2] == key.encode()

@@ -178,6 +178,12 @@ class Cluster:
         wait_until(is_serving, f"{node} serves")
         return node
 
+    def get_log_file_path(self, log_node: Node) -> Path:
+        return self.directory / f"log-node-{log_node.port}" / "fstore-log"
+
+    def read_log_file(self, log_node: Node) -> bytes:
+        return self.get_log_file_path(log_node).read_bytes()
+
     def run_log_command(self, **options: object) -> subprocess.CompletedProcess[str]:
         """Runs `fstore log`."""
         return run_program(self.binary, "log", *format_options({"store": format_store_url(self.store_port)} | options))

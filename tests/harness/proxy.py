@@ -35,6 +35,7 @@ class Proxy:
         """With a `tls_context`, it terminates TLS on `port`."""
         self._tls_context = tls_context
         self.port = port
+        self.connection_count = 0  # Accepted so far.
         self._target_port = target_port
         self._blocked = Direction(0)
         self._rejected_prefix: bytes | None = None
@@ -103,6 +104,7 @@ class Proxy:
     async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         task = asyncio.current_task()
         assert task is not None
+        self.connection_count += 1
         self._connections.add(task)
         task.add_done_callback(self._connections.discard)
         with suppress(OSError, asyncio.CancelledError):

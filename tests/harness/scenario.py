@@ -149,12 +149,14 @@ class Scenario:
         self.workload.wait_for_progress()
 
     def _compare_nodes(self) -> None:
-        """Requires every node to equal a new follower that has only the store to recover from."""
+        """Requires every node to equal a new node that has only the store and the log nodes to recover from."""
         self.write_marker()
         digests = {node: compute_table_digests(node) for node in self.nodes}
         for node in self.nodes:
             node.pause()
-        expected_digests = compute_table_digests(self.cluster.start_follower())
+        # Only a takeover reads the log nodes.
+        start_node = self.cluster.start_primary if self.cluster.log_nodes else self.cluster.start_follower
+        expected_digests = compute_table_digests(start_node())
         for node in self.nodes:
             node.resume()
             assert digests[node] == expected_digests, node

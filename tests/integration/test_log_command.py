@@ -25,10 +25,6 @@ def get_states(report):
     return {row["address"]: (row["role"], row["state"]) for row in report["nodes"]}
 
 
-def read_log_file(cluster, node):
-    return (cluster.directory / f"log-node-{node.port}" / "fstore-log").read_bytes()
-
-
 def assert_refusal(result, expected_text):
     assert (result.returncode, expected_text in result.stderr) == (1, True), result.stderr
 
@@ -57,7 +53,7 @@ def test_writes_move_to_log_nodes_and_back(cluster):
 
     position = writer.write("ROW.PUT", "orders", "2", "secret")
     assert cluster.run_log_command(store_only=True).stdout == "writes commit in the store\n"
-    assert not any(b"secret" in read_log_file(cluster, node) for node in log_nodes)
+    assert not any(b"secret" in cluster.read_log_file(node) for node in log_nodes)
     for node in [primary, follower, *log_nodes]:
         node.kill()
     assert cluster.start_primary().connect().read_latest("ROW.COUNT", "orders") == 2
@@ -160,7 +156,7 @@ def test_recovery_keeps_what_the_store_and_the_surviving_log_node_have(cluster, 
     assert writer.call("LOG.WAIT", writer.write("TABLE.CREATE", "stored"), "WAIT", 30_000) > 0
     cluster.page_store.set_faults(FAIL_PUTS)
     writer.write("TABLE.CREATE", "unstored")
-    wait_until(lambda: b"unstored" in read_log_file(cluster, log_nodes[2]), "the third log node has the write")
+    wait_until(lambda: b"unstored" in cluster.read_log_file(log_nodes[2]), "the third log node has the write")
     log_nodes[2].kill()
     lost_position = writer.write("TABLE.CREATE", "lost")
     for node in [primary, *log_nodes[:2]]:

@@ -5,11 +5,13 @@
 #include <csignal>
 #include <regex>
 
+#include "admin/bulk_load/acknowledged_log.h"
 #include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
 #include "admin/purge/copy_remnants.h"
 #include "admin/purge/deletion_waiter.h"
 #include "admin/purge/foreign_imports.h"
+#include "admin/purge/log_erasure.h"
 #include "admin/purge/node_purger.h"
 #include "admin/purge/old_versions.h"
 #include "admin/purge/stored_deadlines.h"
@@ -39,7 +41,7 @@ std::string describe_invalid_disk_name(const std::string& name) {
   return std::regex_match(name, std::regex("[0-9a-f]{16}")) ? "" : describe_invalid_address(name);
 }
 
-// These three return false if the operator has to act.
+// These four return false if the operator has to act.
 bool print_cache_summary(const purge::CacheSummary& summary) {
   fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
   for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
@@ -69,6 +71,18 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
   fmt::print(
       "once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir, and name it with "
       "--forget\n");
+  return false;
+}
+
+bool print_log_summary(const purge::LogErasure& erasure) {
+  if (!erasure.erased_nodes.empty()) {
+    fmt::print("erased {} log nodes: {}\n", erasure.erased_nodes.size(), fmt::join(erasure.erased_nodes, ", "));
+  }
+  for (const auto& [address, reason] : erasure.failed_nodes) fmt::print("not erased: log node {}\n", reason);
+  if (erasure.failed_nodes.empty()) return true;
+  fmt::print(
+      "once such a log node runs, repeat with --caches-only; otherwise destroy its disk, replace it with fstore log "
+      "--nodes, and name it with fstore log --forget\n");
   return false;
 }
 
@@ -129,6 +143,8 @@ Result<bool> purge_versions_only(DatabaseClient& database, const purge::RewriteO
   return print_version_summary(versions);
 }
 
+Task<Result<Position>> read_primary_position(DatabaseClient& database) { co_return read_latest_position(database); }
+
 Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   // Its leases expire by themselves, so there is nothing to clean up.
   for (const int signal_number : {SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_DFL);
@@ -138,18 +154,24 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   TaskRunner runner("purge");
   if (arguments.is_versions_only) return purge_versions_only(database, options);
   purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
+  const auto erase_disks = [&](uint64_t checkpoint_id) -> Result<bool> {
+    const Result<bool> are_caches_erased =
+        nodes.erase_caches(checkpoint_id, arguments.forgotten_addresses).map(print_cache_summary);
+    FSTORE_RETURN_IF_ERROR(are_caches_erased);
+    const Result<purge::LogErasure> erasure = purge::wait_for_log_erasure(database, options.timeout);
+    FSTORE_RETURN_IF_ERROR(erasure);
+    return print_log_summary(*erasure) && *are_caches_erased;
+  };
   if (arguments.is_caches_only) {
-    return database.read_root()
-        .and_then(
-            [&](const Root& root) { return nodes.erase_caches(root.checkpoint.id, arguments.forgotten_addresses); })
-        .map(print_cache_summary);
+    return database.read_root().and_then([&](const Root& root) { return erase_disks(root.checkpoint.id); });
   }
   FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
   // Listed first, so that the checkpoint of the rewrite includes each of these imports that the database has begun.
   const Result<std::optional<LeaseId>> last_import = purge::find_last_stored_import(database);
   FSTORE_RETURN_IF_ERROR(last_import);
+  const auto read_position = [&] { return read_primary_position(database); };
   const Result<purge::RewriteSummary> rewrite = runner.run_task(purge::rewrite_database(
-      database.get_store(), std::bind_front(&purge::NodePurger::call_primary, &nodes), options));
+      database.get_store(), std::bind_front(&purge::NodePurger::call_primary, &nodes), options, read_position));
   FSTORE_RETURN_IF_ERROR(rewrite);
   fmt::print("purged up to position {}: merged {} tables, rewrote {} packs ({} MiB)\n",
              rewrite->first_checkpoint.point.position, rewrite->merged_table_count, rewrite->rewritten_pack_count,
@@ -158,16 +180,15 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
       !prefix.empty() && rewrite->selected_table_count == 0) {
     fmt::print("no table's name starts with \"{}\", so only dropped tables are erased\n", prefix);
   }
-  const Result<bool> are_caches_erased =
-      nodes.erase_caches(rewrite->clean_checkpoint_id, arguments.forgotten_addresses).map(print_cache_summary);
-  FSTORE_RETURN_IF_ERROR(are_caches_erased);
+  const Result<bool> are_disks_erased = erase_disks(rewrite->clean_checkpoint_id);
+  FSTORE_RETURN_IF_ERROR(are_disks_erased);
   const Result<size_t> remnant_count =
       runner.run_task(purge::delete_copy_remnants(database.get_store(), options.timeout, options.corruption_timeout));
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
   if (const std::optional<LeaseId> id = *last_import) FSTORE_RETURN_IF_ERROR(purge::skip_lease_ids(database, *id));
   return finish_purge(database, *rewrite, options).map([&](bool is_complete) {
-    return is_complete && *are_caches_erased;
+    return is_complete && *are_disks_erased;
   });
 }
 

@@ -1,5 +1,6 @@
 #include "admin/cli/repair_command.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -7,7 +8,7 @@
 
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
-#include "admin/repair/repair_plan.h"
+#include "admin/repair/surviving_generation.h"
 #include "admin/status/cluster_prober.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/object_store/s3_client.h"
@@ -46,6 +47,13 @@ std::string format_plan(const repair::RepairPlan& plan) {
     text += fmt::format(
         "plan: store that catalog as checkpoint {}, and a root of term {} with its backup; delete nothing\n",
         plan.checkpoint_id, plan.term);
+    if (plan.generation.is_open()) {
+      text += fmt::format("plan: the next primary adds the later writes of the log nodes {}\n",
+                          fmt::join(plan.generation.members, ", "));
+    }
+    if (!plan.log_node_error.empty()) {
+      text += fmt::format("loss: the last writes, if only these log nodes have them: {}\n", plan.log_node_error);
+    }
     if (plan.truncates_log()) {
       text += fmt::format("loss: any write after position {}, because {}; later segments hold {} writes\n",
                           state.log.end_position, state.log.damage, state.log.later_record_count);
@@ -70,7 +78,7 @@ class RepairCommand {
   // Returns the exit status.
   Result<int> run() {
     FSTORE_RETURN_IF_ERROR(check_nodes(nullptr));
-    Result<repair::RepairPlan> plan = runner_.run_task(repair::plan_repair(store_));
+    Result<repair::RepairPlan> plan = make_plan();
     FSTORE_RETURN_IF_ERROR(plan);
     FSTORE_RETURN_IF_ERROR(check_nodes(&*plan));
     fmt::print("{}", format_plan(*plan));
@@ -90,6 +98,17 @@ class RepairCommand {
   }
 
  private:
+  Result<repair::RepairPlan> make_plan() {
+    Result<repair::RepairPlan> plan = runner_.run_task(repair::plan_repair(store_));
+    if (!plan || plan->problems.empty()) return plan;
+    const Result<client::Connector> connector = client::Connector::create(options_.client);
+    FSTORE_RETURN_IF_ERROR(connector);
+    const std::vector<std::string> addresses = list_log_node_addresses(plan->newest_root, store_.get_location());
+    repair::plan_generation(fetch_log_node_infos(addresses, options_.timeout, *connector), store_.get_location(),
+                            *plan);
+    return plan;
+  }
+
   // Fails if a primary answers, or a node that has writes which `plan` discards. Without a plan, it needs the root.
   Status check_nodes(const repair::RepairPlan* plan) {
     std::vector<std::string> addresses = options_.node_addresses;
@@ -130,12 +149,12 @@ class RepairCommand {
   // A second diagnosis also keeps a transient error from being taken for a lost object.
   Status check_plan_is_stable(const repair::RepairPlan& plan) {
     std::this_thread::sleep_for(kObservationTime);
-    const Result<repair::RepairPlan> second = runner_.run_task(repair::plan_repair(store_));
+    const Result<repair::RepairPlan> second = make_plan();
     FSTORE_RETURN_IF_ERROR(second);
     const auto summarize = [](const repair::RepairPlan& other) {
       return std::tuple(other.problems.size(), other.root_state, other.root_etag, other.term, other.checkpoint_id,
                         other.unused_sequence, other.state.catalog.checkpoint, other.state.log.end_slot,
-                        other.may_lose_data());
+                        other.may_lose_data(), other.generation, other.floor_batch.index);
     };
     if (summarize(*second) == summarize(plan)) return {};
     return make_error(

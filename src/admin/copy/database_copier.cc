@@ -136,6 +136,23 @@ class DatabaseCopier {
     return output_.run_task(destination_.delete_abandoned_packs(catalog_));
   }
 
+  // Fails if the replay has ended with the store's log, and log nodes may have acknowledged writes after it.
+  Status check_log_is_complete() {
+    if (!root_.has_open_generation(source_.get_store().get_location())) return {};
+    const Position position = catalog_.checkpoint.point.position;
+    if (options_.target.time_ms) {
+      const Result<Position> end = source_.run_task(replay_log(
+          source_.get_store(), root_, root_.checkpoint.point, {}, [](const Segment&) { return Status(); },
+          source_.get_retry_limit()));
+      FSTORE_RETURN_IF_ERROR(end);
+      if (position < *end) return {};
+    }
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the log nodes may hold acknowledged writes after position {0}, and only a working primary can "
+                      "store them; start one, or copy without them with --position {0}",
+                      position);
+  }
+
   // The claim needs the position at which the replay ends, and the new packs need the claim.
   Status claim_prefix_and_add_log() {
     Result<transfer::File> file = transfer::File::create_temporary(options_.temporary_directory);
@@ -150,6 +167,7 @@ class DatabaseCopier {
     if (!pinned_ && options_.target.time_ms && catalog_.checkpoint.point.position >= root_.checkpoint.point.position) {
       FSTORE_RETURN_IF_ERROR(check_source_root());
     }
+    if (!pinned_ && !options_.target.position) FSTORE_RETURN_IF_ERROR(check_log_is_complete());
     FSTORE_RETURN_IF_ERROR(claim_prefix());
     PackIdRange pack_ids{destination_.get_first_own_pack(), destination_.get_first_own_pack() + UINT32_MAX};
     PackUploader uploader(output_, pack_ids, options_.concurrency * PackUploader::kPackBytes);

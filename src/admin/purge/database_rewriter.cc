@@ -36,8 +36,12 @@ uint64_t estimate_merge_bytes(const TableDescriptor& table) {
 
 class DatabaseRewriter {
  public:
-  DatabaseRewriter(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options)
-      : store_(store), call_primary_(std::move(call_primary)), options_(std::move(options)) {}
+  DatabaseRewriter(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options,
+                   PositionReader read_latest_position)
+      : store_(store),
+        call_primary_(std::move(call_primary)),
+        read_latest_position_(std::move(read_latest_position)),
+        options_(std::move(options)) {}
 
   Task<Result<RewriteSummary>> run() {
     const Result<Position> position = co_await retry([&] { return find_log_end(); });
@@ -60,6 +64,9 @@ class DatabaseRewriter {
   Task<Result<Position>> find_log_end() {
     const Result<Root> root = co_await inspect::read_root(store_);
     FSTORE_CO_RETURN_IF_ERROR(root);
+    if (read_latest_position_ && root->has_open_generation(store_.get_location())) {
+      co_return co_await read_latest_position_();
+    }
     co_return allow_retry_if_collected(co_await replay_log(store_, *root, root->checkpoint.point, {},
                                                            [](const Segment&) { return Status(); },
                                                            {std::min(options_.timeout, RetryLimit().timeout)}));
@@ -183,6 +190,7 @@ class DatabaseRewriter {
 
   ObjectStore& store_;
   PrimaryCaller call_primary_;
+  PositionReader read_latest_position_;
   RewriteOptions options_;
   Catalog catalog_;
   absl::btree_set<TableId> tables_;  // Those whose deleted and overwritten rows are erased.
@@ -191,8 +199,9 @@ class DatabaseRewriter {
 
 }  // namespace
 
-Task<Result<RewriteSummary>> rewrite_database(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options) {
-  DatabaseRewriter rewriter(store, std::move(call_primary), std::move(options));
+Task<Result<RewriteSummary>> rewrite_database(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options,
+                                              PositionReader read_latest_position) {
+  DatabaseRewriter rewriter(store, std::move(call_primary), std::move(options), std::move(read_latest_position));
   co_return co_await rewriter.run();
 }
 

@@ -40,8 +40,13 @@ Result<T> allow_retry_if_collected(Result<T> result) {
 // Sends a request to the current primary. After kUnavailable the request is repeated.
 using PrimaryCaller = absl::AnyInvocable<Task<PurgeReply>(PurgeRequest)>;
 
-// Covers every write that was acknowledged before the call.
-Task<Result<RewriteSummary>> rewrite_database(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options);
+// Returns the position of a LATEST read. After kUnavailable it is called again.
+using PositionReader = absl::AnyInvocable<Task<Result<Position>>()>;
+
+// Covers every write that was acknowledged before the call. Without `read_latest_position`, it omits those that only
+// log nodes have.
+Task<Result<RewriteSummary>> rewrite_database(ObjectStore& store, PrimaryCaller call_primary, RewriteOptions options,
+                                              PositionReader read_latest_position = nullptr);
 
 std::vector<std::string> make_purge_command(const PurgeRequest& request);
 

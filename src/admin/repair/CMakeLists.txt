@@ -1,1 +1,1 @@
-fstore_add_library(repair fstore_inspect)
+fstore_add_library(repair fstore_inspect fstore_admin_client)

@@ -100,6 +100,10 @@ std::string find_evidence_of_later_writes(const StoreInventory& inventory, const
     return fmt::format("'{}' is missing, although checkpoint {} at position {} includes it", get_log_key(log.end_slot),
                        last.id, last.point.position);
   }
+  if (const LogGeneration& generation = inventory.roots.front().generation;
+      generation.is_open() && generation.first_sequence > log.end_slot.sequence) {
+    return fmt::format("'{}' is missing, although the log nodes continue after it", get_log_key(log.end_slot));
+  }
   if (!inventory.manifests.empty() && !is_uncollected) {
     const auto& [name, summary] = *inventory.manifests.rbegin();
     if (!summary && name.first > inventory.roots.front().checkpoint.id)
@@ -150,6 +154,7 @@ Task<Status> find_problems(ObjectStore& store, const StoreInventory& inventory, 
         message.substr(0, message.ends_with("fstore repair") ? message.rfind(';') : message.size()));
     co_return Status();
   }
+  plan.is_root_current = root.version == plan.newest_root.version;
   Result<Result<RecoverableState>> state = co_await read_state(store, inventory, log, root);
   FSTORE_CO_RETURN_IF_ERROR(state);
   if (!*state) {
@@ -213,6 +218,8 @@ Task<Result<RepairPlan>> plan_repair(ObjectStore& store) {
   for (const auto& [name, summary] : inventory->manifests) {
     if (summary) sequence = std::max(sequence, summary->checkpoint.point.next_slot.sequence);
   }
+  plan.generation = plan.newest_root.generation;
+  plan.floor_batch = plan.newest_root.floor_batch;
   plan.unused_sequence = sequence + kMaxSegmentsInFlight + 1;
   co_return plan;
 }

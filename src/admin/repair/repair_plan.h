@@ -23,7 +23,8 @@ struct RepairPlan {
   std::vector<std::string> problems;  // Empty if nodes can start, and nothing is to be done.
   RootState root_state = RootState::kIntact;
   std::string root_etag;
-  Root newest_root;  // The new root has its identity, settings and history.
+  bool is_root_current = false;  // `newest_root` is the stored one, and no later one has been lost.
+  Root newest_root;              // The new root has its identity, settings and history.
   RecoverableState state;
   // Another checkpoint lacks other packs than `state`, so its packs may have rows that will be unreadable.
   bool abandons_packs = false;
@@ -33,9 +34,13 @@ struct RepairPlan {
   uint64_t version = 0;
   uint64_t checkpoint_id = 0;
   uint64_t unused_sequence = 0;  // Above those of all log objects and checkpoints.
+  // With log nodes, plan_generation() corrects these three.
+  LogGeneration generation;
+  BatchCursor floor_batch;
+  std::string log_node_error;  // If not empty, why log nodes that may have the last writes do not answer.
 
   [[nodiscard]] bool truncates_log() const { return !state.log.damage.empty(); }
-  [[nodiscard]] bool may_lose_data() const { return truncates_log() || abandons_packs; }
+  [[nodiscard]] bool may_lose_data() const { return truncates_log() || abandons_packs || !log_node_error.empty(); }
 };
 
 // Only reads. The result is valid only if no primary runs.

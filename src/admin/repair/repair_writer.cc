@@ -71,6 +71,8 @@ Task<Status> apply_repair(ObjectStore& store, RepairPlan plan, uint64_t random_b
   root.checkpoint = {plan.checkpoint_id, catalog.checkpoint.point};
   root.catalog_checkpoint_id = plan.checkpoint_id;
   root.checkpoint_terms = {plan.term};
+  root.generation = plan.generation;
+  root.floor_batch = plan.floor_batch;
   if (plan.truncates_log()) FSTORE_CO_RETURN_IF_ERROR(co_await truncate_log(store, plan, random_bits, root));
   // The plan has rejected the later checkpoints as incomplete.
   std::erase_if(root.history.checkpoints,

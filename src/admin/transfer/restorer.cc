@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/bulk_load/acknowledged_log.h"
 #include "admin/bulk_load/pack_uploader.h"
 #include "admin/bulk_load/parallel.h"
 #include "admin/bulk_load/progress_log.h"
@@ -246,6 +247,7 @@ class Restorer {
   }
 
   Result<PastTables> list_tables(const HistoryTarget& target, const std::string& prefix) {
+    FSTORE_RETURN_IF_ERROR(wait_until_log_is_stored(database_));
     return database_.retry_request([&] {
       Result<PastTables> tables = database_.read_root().and_then([&](const Root& root) {
         return database_.run_task(

@@ -1,0 +1,174 @@
+"""Tools on a database whose last acknowledged writes are only on its log nodes."""
+
+import json
+
+import pytest
+
+from harness.repair import damage_object, list_root_backups, repair_database
+from harness.store import format_store_url
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+FAIL_SEGMENTS = {"fault": "status_503", "methods": ["PUT"], "key_contains": "log/"}
+DELAY_SEGMENTS = {"fault": "stall", "methods": ["PUT"], "key_contains": "log/", "delay_ms": 1000}
+SECRET = b"secret-of-a-customer"
+
+
+def start_database(cluster, **options):
+    """Returns the primary and a connection to it. The store has the table `orders`."""
+    primary = cluster.start_primary(**options)
+    cluster.enable_log_nodes()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "orders", "1", "stored"))
+    return primary, writer
+
+
+def crash_after_unstored_write(cluster, primary):
+    cluster.page_store.set_faults(FAIL_SEGMENTS)
+    primary.connect().write("ROW.PUT", "orders", "2", "unstored")
+    primary.kill()
+    cluster.page_store.set_faults()
+
+
+def scan_orders(node):
+    return node.connect().read_latest("ROW.SCAN", "orders")[1::2]
+
+
+def get_other_url(cluster):
+    return format_store_url(cluster.store_port) + "-other"
+
+
+def list_holders(cluster):
+    return [node for node in cluster.log_nodes if SECRET in cluster.read_log_file(node)]
+
+
+def test_export_copy_and_restore_include_a_write_that_the_store_lacks(cluster):
+    _, writer = start_database(cluster, create_history="1h")
+    cluster.page_store.set_faults(DELAY_SEGMENTS)
+    writer.write("TABLE.CREATE", "orders2")
+    position = writer.write("ROW.PUT", "orders", "2", "unstored")
+    restore_options = {"position": position, "prefix": "orders", "rename_prefix": "old", "multiple_tenants": True}
+    tools = [
+        start_command(cluster, "export"),
+        start_command(cluster, "copy", to=get_other_url(cluster)),
+        start_command(cluster, "restore", dry_run=True, **restore_options),
+    ]
+    assert [tool.wait_for_exit() for tool in tools] == [0, 0, 0]
+    assert '"value":"unstored"' in tools[0].read_log()
+    assert "old2" in tools[2].read_log()
+    copy = cluster.start_primary(store=get_other_url(cluster))
+    assert scan_orders(copy) == [b"stored", b"unstored"]
+    assert copy.has_info(log_commits_on="store", log_nodes_configured=0)
+
+
+def test_copy_without_a_primary_names_the_position_that_the_store_has(cluster):
+    primary, _ = start_database(cluster)
+    crash_after_unstored_write(cluster, primary)
+    result = run_command(cluster, "copy", to=get_other_url(cluster))
+    assert (result.returncode, "with --position 2" in result.stderr) == (1, True), result.stderr
+    run_successfully(cluster, "copy", to=get_other_url(cluster), position=2)
+
+    successor = cluster.start_primary()
+    assert successor.stop() == 0
+    for node in cluster.log_nodes:
+        node.kill()
+    run_successfully(cluster, "copy", to=get_other_url(cluster))
+    assert scan_orders(cluster.start_primary(store=get_other_url(cluster))) == [b"stored", b"unstored"]
+
+
+def test_duplicate_never_contacts_the_log_nodes(cluster):
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    proxies = [cluster.start_proxy(cluster.start_log_node().port) for _ in range(3)]
+    assert cluster.run_log_command(nodes=",".join(f"127.0.0.1:{proxy.port}" for proxy in proxies)).returncode == 0
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    writer.call("LOG.WAIT", writer.write("ROW.PUT", "orders", "1", "stored"), "WAIT", 30_000)
+    crash_after_unstored_write(cluster, primary)
+    cluster.store.copy_objects(cluster.store.list_objects(), "database-other")
+    connection_counts = [proxy.connection_count for proxy in proxies]
+
+    url = get_other_url(cluster)
+    assert cluster.run_log_command(store=url).stdout == "writes commit in the store\n"
+    assert "is a duplicate" in cluster.run_log_command(store=url, store_only=True).stderr
+    run_successfully(cluster, "copy", store=url, to=url + "2")
+    duplicate = cluster.start_primary(store=url, **SHORT_RETENTION)
+    assert scan_orders(duplicate) == [b"stored"]
+    duplicate.connect().write("ROW.PUT", "orders", "2", "duplicate")
+    assert (
+        json.loads(run_command(cluster, "status", store=url, json=True, interval="10ms").stdout)["log"]["nodes"] == []
+    )
+    assert [proxy.connection_count for proxy in proxies] == connection_counts
+    assert scan_orders(cluster.start_primary()) == [b"stored", b"unstored"]
+
+
+def test_purge_erases_a_deletion_that_the_store_lacks(cluster):
+    primary, writer = start_database(cluster, **SHORT_RETENTION)
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "orders", SECRET, SECRET))
+    cluster.page_store.set_faults(DELAY_SEGMENTS)
+    position = writer.write("ROW.DEL", "orders", SECRET)
+    assert list_holders(cluster)
+    output = run_successfully(cluster, "purge")
+    assert f"purged up to position {position}:" in output
+    assert "erased 3 log nodes" in output
+    assert not list_holders(cluster)
+
+
+def test_purge_reports_a_removed_log_node_until_it_is_erased(cluster):
+    _, writer = start_database(cluster, **SHORT_RETENTION)
+    *survivors, removed = cluster.log_nodes
+    cluster.page_store.set_faults(FAIL_SEGMENTS)
+    writer.write("ROW.PUT", "orders", "2", SECRET)
+    wait_until(lambda: removed in list_holders(cluster), "the log node has the row")
+    removed.kill()
+    cluster.page_store.set_faults()
+    members = [*survivors, cluster.start_log_node()]
+    assert cluster.run_log_command(nodes=",".join(node.address for node in members)).returncode == 0
+    writer.write("ROW.DEL", "orders", "2")
+
+    result = run_command(cluster, "purge")
+    assert (result.returncode, f"not erased: log node {removed.address}" in result.stdout) == (3, True), result
+    assert list_holders(cluster) == [removed]
+    removed.restart()
+    removed.wait_for_info(role="log-node")
+    assert "erased 4 log nodes" in run_successfully(cluster, "purge", caches_only=True)
+    assert not list_holders(cluster)
+
+
+@pytest.mark.parametrize("lost_count", [0, 1, 2])
+def test_repair_of_the_root_finds_the_writes_on_the_log_nodes(cluster, lost_count):
+    """The newest backup of the root precedes the generation, whose first batches are erased."""
+    primary, _ = start_database(cluster)
+    assert list_root_backups(cluster)
+    cluster.page_store.set_faults(FAIL_SEGMENTS)
+    primary.connect().write("ROW.PUT", "orders", "2", SECRET)
+    wait_until(lambda: len(list_holders(cluster)) == 3, "each log node has the row")
+    for node in [primary, *cluster.log_nodes[:lost_count]]:
+        node.kill()
+    cluster.page_store.set_faults()
+    damage_object(cluster, "root")
+    assert "adds the later writes of the log nodes" in repair_database(cluster, loses_data=lost_count == 2)
+    assert scan_orders(cluster.start_primary()) == [b"stored", SECRET]
+
+
+def test_repair_of_a_manifest_keeps_the_writes_on_the_log_nodes(cluster):
+    primary, _ = start_database(cluster)
+    crash_after_unstored_write(cluster, primary)
+    damage_object(cluster, max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest")))
+    repair_database(cluster)
+    assert scan_orders(cluster.start_primary()) == [b"stored", b"unstored"]
+
+
+def test_repair_of_a_lost_segment_reports_the_loss(cluster):
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    writer.write("ROW.PUT", "orders", "1", "stored")
+    writer.write("ROW.PUT", "orders", "lost", "lost")
+    cluster.enable_log_nodes()
+    crash_after_unstored_write(cluster, primary)
+    cluster.store.delete_object(max(cluster.store.list_objects("log/")))
+    assert "the log nodes continue after it" in repair_database(cluster, loses_data=True)
+    assert scan_orders(cluster.start_primary()) == [b"stored"]
