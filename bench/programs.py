@@ -14,6 +14,7 @@ INSTALLERS = {
     "kvrocks": "install_conda_tool kvrocks kvrocks=2.14",
     "pg_combinebackup": "install_conda_tool pg_combinebackup postgresql=18",
     "valkey-server": "install_conda_tool valkey-server valkey-server=9.1",
+    "weed": "install_conda_tool weed seaweedfs=4.18",
     "haproxy": "install_client_tools",
     "npm": "install_client_tools",
 }

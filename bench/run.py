@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from bench.fleet.command import add_fleet_commands, run_fleet_command
+from bench.large.command import add_large_options, run_large_command
 from bench.machine import MeasurementError
 from bench.runner import run_scenario
 from bench.scenarios import (
@@ -67,6 +68,7 @@ def main() -> int:
         scenario.add_options(command)
         command.set_defaults(**scenario.defaults)
     add_fleet_commands(commands.add_parser("fleet", help="many followers through faults, on one machine or several"))
+    add_large_options(commands.add_parser("large", help="4 TB on SeaweedFS, served by a fleet on hundreds of machines"))
     settings = parser.parse_args(namespace=Settings())
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -75,6 +77,8 @@ def main() -> int:
     try:
         if settings.name == "fleet":
             return 0 if run_fleet_command(parser, settings) else 1
+        if settings.name == "large":
+            return 0 if run_large_command(parser, settings) else 1
         complete_settings(parser, settings)
         return 0 if run_scenario(SCENARIOS[settings.name], settings) else 1
     except (MeasurementError, OSError) as error:

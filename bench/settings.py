@@ -19,7 +19,7 @@ APPENDED_MIB_PER_S = 3
 GARBAGE_MIB = 1024  # The packs that are released but still retained.
 # The first two are fstore without log nodes: on --latency-profile, and on the profile of that name.
 SYSTEMS = ["store-only", "s3-express", "fstore", "null", "roofline", "kvrocks", "valkey", "postgresql", "etcd"]
-LOG_NODE_COUNT = 0  # In the scenarios that have log nodes by default.
+LOG_NODE_COUNT = 3  # In the scenarios that have log nodes by default.
 # How clients reach fstore. A part that starts with "no-" is an option of the router.
 PATHS = ["direct", "tls", "haproxy", "router", "router+tls"]
 PATHS += [f"router+no-{name}" for name in ("hedging", "ejection", "affinity", "hedging+no-ejection")]

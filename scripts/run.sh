@@ -3,7 +3,8 @@
 # Usage: scripts/run.sh [--ssd [options of bench/run.py ssd]]    The data is 12 times the follower's memory.
 #        scripts/run.sh --cached [options of fstore bench]           Every follower has the data in memory.
 # Options of fstore bench, or FSTORE_FOLLOWERS, imply --cached.
-# Environment: FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), TMPDIR, FSTORE_FOLLOWERS, FSTORE_PIN (1).
+# Environment: FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), FSTORE_LOG_NODES (3), TMPDIR,
+#              FSTORE_FOLLOWERS, FSTORE_PIN (1).
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -19,6 +20,7 @@ install_packages run
 core_count=$(nproc)
 # Without a history, the size of the store is bounded.
 options=(--rounds 1 --no-history --base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}")
+options+=(--log-nodes "${FSTORE_LOG_NODES:-3}")
 
 # Each node caches all the data, which takes twice the size of the rows. A quarter of the memory stays free.
 run_cached_workload() {

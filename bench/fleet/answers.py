@@ -15,11 +15,11 @@ def get_history_path(machine: Machine, name: str) -> Path:
 
 
 def send_write_history(machine: Machine) -> None:
-    """Returns once every machine with followers has received it."""
+    """Returns once every machine with readers has received it."""
     address = (machine.arguments.listen_host, split_address(machine.history_address)[1])
     with socket.create_server(address) as listener:
         listener.settimeout(WAIT_TIMEOUT_S)
-        for _ in set(map(machine.get_follower_machine, machine.schedule.list_followers())):
+        for _ in set(map(machine.get_reader_machine, machine.schedule.list_followers())):
             with listener.accept()[0] as connection, get_history_path(machine, "writes").open("rb") as history:
                 connection.sendfile(history)
 

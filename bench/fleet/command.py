@@ -18,7 +18,7 @@ from bench.settings import (
 )
 from harness.ports import LOOPBACK
 
-from .machine import FIRST_FOLLOWER_MACHINE, get_loaded_directory
+from .machine import FIRST_FOLLOWER_MACHINE, count_extra_machines, get_loaded_directory, list_other_nodes
 from .report import summarize_run
 from .roles import run_machine
 from .schedule import PHASE_SECONDS, RESTART_DELAY_S, Schedule, create_schedule
@@ -63,6 +63,9 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     )
     add_option(parser, "--followers", 0, "by default 8, or 32 for cold-start")
     add_option(parser, "--added-followers", 4, "in the phase add")
+    add_option(parser, "--client-machines", 0, "for the readers and their proxies; with 0 they share the followers'")
+    add_option(parser, "--standby", False, "a promotable follower without readers, on a machine of its own")
+    add_option(parser, "--log-nodes", 0, "each on a machine of its own")
     add_option(parser, "--cache-nodes", 0, "nodes with --cache-only, each on a machine of its own")
     add_option(parser, "--store", "", "the URL of an existing store that has the data; the disk caches are then kept")
     parser.add_argument("--check-answers", action="store_true", help="record every read, and check it after the run")
@@ -83,6 +86,7 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     parser.add_argument("--primary-disk", action="store_true", help="give the primary a disk cache like a follower's")
     add_option(parser, "--latency-profile", "s3", "of the page store")
     add_option(parser, "--store-mib-per-s", 200, "total bandwidth of the page store; 0 is unlimited")
+    add_option(parser, "--network-seconds", 0, "time before the warm-up in which the readers load null servers instead")
     add_option(parser, "--warmup-seconds", 5, "reads before the first phase; writes start twice as early")
     add_option(
         parser, "--output-directory", PROJECT_DIRECTORY / time.strftime("data/fleet-%Y%m%d-%H%M%S"), "for the records"
@@ -95,7 +99,12 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
         add_option(parser, "--setup-seconds", 60, "time in which the followers fill their disks")
         parser.add_argument("--keep-data", action="store_true", help="keep the loaded data")
         return
-    parser.add_argument("--hosts", required=True, nargs="+", help="of the store, primary, followers and cache nodes")
+    parser.add_argument(
+        "--hosts",
+        required=True,
+        nargs="+",
+        help="of the store, primary, followers, clients, standby, log and cache nodes",
+    )
     parser.add_argument("--machine", required=True, type=int, help="the index of this machine in --hosts")
     parser.add_argument("--start-time", required=True, type=int, help="Unix time of the first phase")
     add_option(parser, "--listen-host", LOOPBACK, "the address on which servers listen, without credentials")
@@ -113,7 +122,7 @@ def complete_arguments(arguments: argparse.Namespace) -> Schedule:
     if has_two_copies:
         arguments.node_option.setdefault("cache-copies", "2")
     phases = arguments.phases or list(map(parse_phase, phase_names))
-    return create_schedule(phases, arguments.followers, arguments.added_followers, arguments.cache_nodes)
+    return create_schedule(phases, arguments.followers, arguments.added_followers, list_other_nodes(arguments))
 
 
 def run_locally(arguments: argparse.Namespace, schedule: Schedule) -> bool:
@@ -121,7 +130,7 @@ def run_locally(arguments: argparse.Namespace, schedule: Schedule) -> bool:
     if not arguments.store:
         load_store(arguments)
     machine_count = FIRST_FOLLOWER_MACHINE + min(arguments.followers, MAX_LOCAL_FOLLOWER_MACHINE_COUNT)
-    machine_count += arguments.cache_nodes
+    machine_count += count_extra_machines(arguments)
     arguments.hosts, arguments.listen_host = [LOOPBACK] * machine_count, LOOPBACK
     arguments.start_time = int(time.time()) + 1 + arguments.setup_seconds
     print_progress(f"running for {arguments.setup_seconds + schedule.end} s; logs go to {arguments.output_directory}")
@@ -165,7 +174,7 @@ def run_fleet_command(parser: argparse.ArgumentParser, arguments: argparse.Names
     print_progress(", ".join(f"{phase.name} at {phase.start} s" for phase in schedule.phases))
     if arguments.command == "local":
         return run_locally(arguments, schedule)
-    min_host_count = FIRST_FOLLOWER_MACHINE + 1 + arguments.cache_nodes
+    min_host_count = FIRST_FOLLOWER_MACHINE + 1 + count_extra_machines(arguments)
     if len(arguments.hosts) < min_host_count or arguments.machine not in range(len(arguments.hosts)):
         parser.error(f"--hosts needs at least {min_host_count} names, and --machine must be the index of one")
     return run_machine(arguments, schedule)

@@ -24,14 +24,15 @@ from harness.cluster import format_options
 from harness.process import Process, build_environment
 from harness.store import BUCKET, PREFIX
 
-from .schedule import PRIMARY, NodeName, Schedule
+from .schedule import PRIMARY, STANDBY, NodeName, Schedule
 
 STORE_MACHINE, PRIMARY_MACHINE, FIRST_FOLLOWER_MACHINE = 0, 1, 2
 SAMPLE_TIMEOUT_S = 0.8
 # The generator's first second begins this long after it is started.
 GENERATOR_START_S = 0.22
 NODE_FIELDS = re.compile(
-    r"^((?:process_id|process_cpu_ms_total|process_rss_bytes|ready|warm|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
+    r"^((?:process_id|process_cpu_ms_total|process_rss_bytes|ready|warm|adoption_backlog|staleness_ms"
+    r"|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
     r"|reads_(?:store_miss_|disk_|peer_)?total"
     r"|store_bytes_\w+|log_bytes_total|peer_\w+|fill_\w+|disk_cache_bytes)):([\d.]+)\r$",
     re.MULTILINE,
@@ -71,6 +72,18 @@ def get_loaded_directory(arguments: argparse.Namespace) -> Path:
     return parent / f"fstore-fleet-{arguments.data_mib}MiB-{arguments.merchants}"
 
 
+def list_other_nodes(arguments: argparse.Namespace) -> list[NodeName]:
+    """Each has a machine of its own. They are the last of --hosts, in this order."""
+    nodes = [STANDBY] if arguments.standby else []
+    nodes += [NodeName("log", index) for index in range(arguments.log_nodes)]
+    return nodes + [NodeName("cache", index) for index in range(arguments.cache_nodes)]
+
+
+def count_extra_machines(arguments: argparse.Namespace) -> int:
+    """Returns the number of --hosts after those of the followers."""
+    return int(arguments.client_machines) + len(list_other_nodes(arguments))
+
+
 class Machine:
     """Times are in seconds from --start-time. Its methods are thread-safe."""
 
@@ -82,16 +95,24 @@ class Machine:
         self.store_address = self.get_address(STORE_MACHINE, 0)
         self.primary_address = self.get_address(PRIMARY_MACHINE, 1)
         self.store_url: str = arguments.store or f"http://{self.store_address}/{BUCKET}/{PREFIX}"
-        self.follower_machines = range(FIRST_FOLLOWER_MACHINE, len(arguments.hosts) - arguments.cache_nodes)
+        self.follower_machines = range(FIRST_FOLLOWER_MACHINE, len(arguments.hosts) - count_extra_machines(arguments))
+        first_client_machine = self.follower_machines.stop
+        self.client_machines = range(first_client_machine, first_client_machine + arguments.client_machines)
+        self.nodes_by_machine = {PRIMARY_MACHINE: PRIMARY} | dict(
+            enumerate(list_other_nodes(arguments), self.client_machines.stop)
+        )
+        # Without a page store, the first machine is free, and the writer can outlast a failure of the primary's.
+        self.writer_machine = STORE_MACHINE if arguments.store else PRIMARY_MACHINE
         # It follows the ports of the followers and their proxies.
         self.history_address = self.get_address(
-            PRIMARY_MACHINE, len(arguments.hosts) + 2 * len(schedule.list_followers())
+            self.writer_machine, len(arguments.hosts) + 2 * len(schedule.list_followers())
         )
         # An existing store needs the caller's credentials instead of the harness's.
         self._environment = build_environment() | (dict(os.environ) if arguments.store else {})
         self.is_cancelled = threading.Event()
         self._records_path: Path = arguments.output_directory / f"machine-{self.index}.jsonl"
-        self._records_path.write_text("")
+        if self.get_time() < 0:  # A later start continues after a failure of the machine.
+            self._records_path.write_text("")
         self._lock = threading.Lock()
 
     def get_address(self, machine: int, port_offset: int) -> str:
@@ -107,13 +128,17 @@ class Machine:
             machines, follower = machines[initial_count:] or machines, follower - initial_count
         return machines[follower % len(machines)]
 
+    def get_reader_machine(self, follower: int) -> int:
+        machines = self.client_machines
+        return machines[follower % len(machines)] if machines else self.get_follower_machine(follower)
+
     def get_follower_address(self, follower: int) -> str:
         return self.get_address(self.get_follower_machine(follower), len(self.arguments.hosts) + follower)
 
     def get_node_address(self, node: NodeName) -> str:
         if node.role == "follower":
             return self.get_follower_address(node.number)
-        machine = PRIMARY_MACHINE if node == PRIMARY else self.follower_machines.stop + node.number
+        machine = next(index for index, name in self.nodes_by_machine.items() if name == node)
         return self.get_address(machine, machine)
 
     def get_time(self) -> float:
@@ -158,6 +183,11 @@ class Machine:
     def run_fstore(self, name: str, command: Sequence[str], options: Options) -> closing[Process]:
         return self.run_server(name, [self.arguments.fstore, *command, *format_options(options)])
 
+    def run_command(self, *words: str) -> None:
+        result = subprocess.run([self.arguments.fstore, *words], env=self._environment, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise MeasurementError(f"fstore {words[0]} exited with {result.returncode}: {result.stderr[-800:]}")
+
     def run_tool(self, *words: str | Path) -> Metrics:
         """Returns the JSON result of an fstore subcommand, and as `passed` whether its exit code was 0."""
         command = [self.arguments.fstore, *words, "--json"]
@@ -190,4 +220,6 @@ class Machine:
             self.add_record(name, second=round(start), start=round(start, 3), **fields, **counts)
         report = json.loads(text)
         summary = {field: report.get(field) for field in ("passed", "error", "verdict", "send_delay")}
+        if name == "reads":
+            self.add_record("minutes", p99_ms=report["read_p99_ms_by_minute"], read_count=report["reads"]["count"])
         self.add_record("check", generator=log_path.stem, **summary)

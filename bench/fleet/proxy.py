@@ -21,7 +21,9 @@ def run_proxy(machine: Machine, follower: int) -> Iterator[Options]:
     followers = list(map(machine.get_follower_address, machine.schedule.list_followers()))
     address = f"{LOOPBACK}:{arguments.base_port + len(arguments.hosts) + len(followers) + follower}"
     if arguments.path == "router":
-        proxy = machine.run_fstore(name, ["router"], {"nodes": machine.primary_address, "listen": address})
+        proxy = machine.run_fstore(
+            name, ["router"], {"nodes": ",".join([machine.primary_address, *followers]), "listen": address}
+        )
     else:
         path = machine.directory / f"{name}.cfg"
         path.write_text(format_configuration(address, followers, len(os.sched_getaffinity(0)), "redis-check", 500))

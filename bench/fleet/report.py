@@ -4,7 +4,7 @@ import json
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import groupby
+from itertools import groupby, zip_longest
 from operator import itemgetter
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from bench.cluster import MIN_FILLED_PERCENT
 from bench.machine import MeasurementError
 from bench.scenarios.restart import CONNECTION_OUTCOMES, count_failures_after_listening, find_last_slow_second
 from bench.settings import MIB, Metrics
-from bench.summary import format_rows, format_value
+from bench.summary import format_metrics, format_rows, format_value
 from bench.workload import divide
 
 STARTUP_OUTCOMES = CONNECTION_OUTCOMES | {"LOADING"}
@@ -54,7 +54,9 @@ def add_published_checkpoint_ids(samples: Sequence[Metrics]) -> None:
     """`samples` are of one primary process, whose checkpoint_id is the adopted one. It starts without a lag."""
     first_id = max((s.get("checkpoint_id", 0) - s["checkpoints_written_total"] for s in samples), default=0)
     for sample in samples:
-        sample["published_checkpoint_id"] = first_id + sample["checkpoints_written_total"]
+        sample["published_checkpoint_id"] = (
+            first_id + written_count if (written_count := sample["checkpoints_written_total"]) else 0
+        )
 
 
 def read_records(directory: Path) -> Records:
@@ -64,7 +66,7 @@ def read_records(directory: Path) -> Records:
             records[record["kind"]].append(record)
     if len({plan["start_time"] for plan in records["plan"]}) != 1:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
-    for _, samples in groupby(records["primary"], itemgetter("process_id")):
+    for _, samples in groupby(records["primary"], itemgetter("machine", "process_id")):
         add_published_checkpoint_ids(list(samples))
     convert_counters_to_increases(records["follower"] + records["primary"] + records["cache"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
@@ -111,7 +113,10 @@ def describe_sources(name: str, samples: Sequence[Metrics]) -> Metrics:
 
 def find_max_checkpoint_lag(records: Records, samples: Iterable[Metrics]) -> int | None:
     """Compares each of `samples` with the newest checkpoint that the primary had published in the same second."""
-    newest_ids = {sample["second"]: sample["published_checkpoint_id"] for sample in records["primary"]}
+    newest_ids: dict[int, float] = defaultdict(float)
+    for sample in records["primary"]:
+        ids = newest_ids[sample["second"]], sample["published_checkpoint_id"], sample.get("checkpoint_id", 0)
+        newest_ids[sample["second"]] = max(ids)
     adopted = (sample for sample in samples if "checkpoint_id" in sample and sample["second"] in newest_ids)
     return max((int(newest_ids[sample["second"]] - sample["checkpoint_id"]) for sample in adopted), default=None)
 
@@ -219,6 +224,7 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
         **describe_sources("others", other_samples),
         "others_min_coverage_percent": min((s.get("cache_coverage_percent", 0) for s in other_samples), default=None),
         "others_max_checkpoint_lag": find_max_checkpoint_lag(records, other_samples + select_kind("primary")),
+        "others_max_staleness_ms": max((sample.get("staleness_ms", 0) for sample in other_samples), default=None),
         "others_unready_seconds": sum(not sample["ready"] for sample in other_samples) if other_samples else None,
         **describe_latency("network", select_kind("network")),
         **describe_latency("writes", select_kind("writes")),
@@ -247,6 +253,23 @@ def describe_phases(records: Records) -> list[Metrics]:
     return phases
 
 
+def describe_run(records: Records) -> Metrics:
+    """Returns the metrics that belong to no phase. The minutes count from the start of the readers."""
+    counts = {
+        record["generator"]: record["verdict"]["checks"]["snapshot_consistency"]["checked"]
+        for record in records["check"]
+        if record["verdict"]
+    }
+    # Each check of a reader's history also covers the reads of the writer.
+    checked_count = sum(count - counts.get("writes", 0) for name, count in counts.items() if name.endswith(".history"))
+    minutes = zip_longest(*(record["p99_ms"] for record in records["minutes"]), fillvalue=0)
+    return {
+        "worst_generator_p99_ms_by_minute": list(map(max, minutes)) or None,
+        "checked_percent": divide(100 * checked_count, sum_field(records["minutes"], "read_count")),
+        **describe_latency("bare_network", records["bare-network"]),
+    }
+
+
 def format_table(phases: Sequence[Metrics]) -> str:
     """Returns a Markdown table with a column for each phase."""
     names = sorted({name for phase in phases for name in phase if phase[name] is not None} - {"phase", "starts"})
@@ -260,7 +283,7 @@ def format_table(phases: Sequence[Metrics]) -> str:
 def summarize_run(directory: Path) -> bool:
     """Prints the table and the errors, and writes summary.json. Returns whether the run has no errors."""
     records = read_records(directory)
-    phases, errors = describe_phases(records), list_errors(records)
-    (directory / "summary.json").write_text(json.dumps({"phases": phases, "errors": errors}, indent=1) + "\n")
-    print(format_table(phases), *(f"error: {error}" for error in errors), sep="\n")
+    phases, run, errors = describe_phases(records), describe_run(records), list_errors(records)
+    (directory / "summary.json").write_text(json.dumps({"phases": phases, "errors": errors} | run, indent=1) + "\n")
+    print(format_table(phases), format_metrics("whole run", run), *(f"error: {error}" for error in errors), sep="\n")
     return not errors

@@ -17,7 +17,6 @@ from .answers import check_answers, get_history_path, send_write_history
 from .machine import (
     FIRST_FOLLOWER_MACHINE,
     GENERATOR_START_S,
-    PRIMARY_MACHINE,
     SAMPLE_TIMEOUT_S,
     STORE_MACHINE,
     Machine,
@@ -25,8 +24,8 @@ from .machine import (
     get_dataset_options,
 )
 from .proxy import run_proxy
-from .schedule import PRIMARY, NodeName, Schedule
-from .servers import record_pack_bytes, run_node, run_store, wait_for_end
+from .schedule import STANDBY, NodeName, Schedule
+from .servers import record_pack_bytes, run_node, run_store, set_log_members, wait_for_end
 
 CHECKED_READ_RATE = 200
 PROBE_RATE = 1000
@@ -50,8 +49,10 @@ def run_writer(machine: Machine) -> None:
         "read-rate": CHECKED_READ_RATE,
         "sessions": 4,
     }
-    if followers := range(machine.schedule.initial_follower_count):
-        options["followers"] = ",".join(map(machine.get_follower_address, followers))
+    # It sends writes only to the nodes that it knows, so the standby is among them.
+    nodes = [NodeName("follower", index) for index in range(machine.schedule.initial_follower_count)]
+    if nodes := [*nodes, STANDBY] if arguments.standby else nodes:
+        options["followers"] = ",".join(map(machine.get_node_address, nodes))
     if arguments.check_answers:
         options["history"] = get_history_path(machine, "writes")
     # It outlasts the readers, so that its history has every write that they can have seen.
@@ -60,8 +61,22 @@ def run_writer(machine: Machine) -> None:
         send_write_history(machine)
 
 
+def get_setup_end(arguments: argparse.Namespace) -> int:
+    """Returns the second at which the first generator starts."""
+    return int(-2 * arguments.warmup_seconds - arguments.network_seconds)
+
+
+def measure_bare_network(machine: Machine, follower: int) -> None:
+    """Sends the readers' load to the null server on the machine of `follower`, before any other load starts."""
+    arguments = machine.arguments
+    options: Options = {"null-target": True, "read-rate": arguments.read_rate, "sessions": arguments.sessions}
+    options["followers"] = machine.get_null_server_address(machine.get_follower_machine(follower))
+    machine.sleep_until(get_setup_end(arguments))
+    machine.run_generator("bare-network", options, "reads", -2 * arguments.warmup_seconds - 1, follower=follower)
+
+
 def run_readers(machine: Machine, follower: int) -> None:
-    """They run on their follower's machine, so that only the follower's own requests cross the network."""
+    """Without --client-machines they run beside their follower, so that only its own requests cross the network."""
     arguments, events = machine.arguments, machine.schedule.list_events(NodeName("follower", follower))
     options = get_generator_options(machine) | {
         "null-target": True,
@@ -72,6 +87,8 @@ def run_readers(machine: Machine, follower: int) -> None:
         "history": get_history_path(machine, f"reads-{follower}") if arguments.check_answers else os.devnull,
     }
     end = events[-1].second if events[-1].action == "terminate" else machine.schedule.end
+    if arguments.network_seconds:
+        measure_bare_network(machine, follower)
     with run_proxy(machine, follower) as proxy_options:
         machine.sleep_until(max(events[0].second, -arguments.warmup_seconds) - GENERATOR_START_S)
         machine.run_generator("reads", options | proxy_options, "reads", end, follower=follower)
@@ -79,7 +96,7 @@ def run_readers(machine: Machine, follower: int) -> None:
 
 def run_null_server(machine: Machine) -> None:
     port = machine.get_null_server_address(machine.index).rpartition(":")[2]
-    options: Options = {"listen": f"{machine.arguments.listen_host}:{port}", "threads": 1, "busy-poll": 0}
+    options: Options = {"listen": f"{machine.arguments.listen_host}:{port}", "threads": 2, "busy-poll": 0}
     with machine.run_fstore(f"null-server-{machine.index}", ["bench", "null-server"], options) as server:
         wait_for_end(machine, server)
 
@@ -104,10 +121,9 @@ def sample_machine(machine: Machine) -> None:
     machine.sample_each_second("cpu", fetch_usage)
 
 
-def list_local_followers(machine: Machine) -> list[int]:
-    return [
-        index for index in machine.schedule.list_followers() if machine.get_follower_machine(index) == machine.index
-    ]
+def list_read_followers(machine: Machine) -> list[int]:
+    """Returns the followers whose readers run on this machine."""
+    return [index for index in machine.schedule.list_followers() if machine.get_reader_machine(index) == machine.index]
 
 
 def list_tasks(machine: Machine) -> list[Callable[[], None]]:
@@ -123,17 +139,18 @@ def list_tasks(machine: Machine) -> list[Callable[[], None]]:
         if not machine.arguments.store:
             fetch = partial(fetch_store_counters, machine.store_address, SAMPLE_TIMEOUT_S)
             tasks += [partial(run_store, machine), partial(machine.sample_each_second, "store", fetch)]
-    elif machine.index == PRIMARY_MACHINE:
-        add_node(PRIMARY)
-        tasks.append(partial(run_writer, machine))
     elif machine.index in machine.follower_machines:
-        for follower in list_local_followers(machine):
-            add_node(NodeName("follower", follower))
-            tasks.append(partial(run_readers, machine, follower))
+        for follower in machine.schedule.list_followers():
+            if machine.get_follower_machine(follower) == machine.index:
+                add_node(NodeName("follower", follower))
         tasks += [partial(run_null_server, machine), partial(probe_network, machine)]
-    else:
-        add_node(NodeName("cache", machine.index - machine.follower_machines.stop))
-    return tasks
+    elif machine.index in machine.nodes_by_machine:
+        add_node(machine.nodes_by_machine[machine.index])
+    if machine.index == machine.writer_machine:
+        tasks.append(partial(run_writer, machine))
+        if machine.arguments.log_nodes:
+            tasks.append(partial(set_log_members, machine))
+    return tasks + [partial(run_readers, machine, follower) for follower in list_read_followers(machine)]
 
 
 def run_machine(arguments: argparse.Namespace, schedule: Schedule) -> bool:
@@ -142,8 +159,9 @@ def run_machine(arguments: argparse.Namespace, schedule: Schedule) -> bool:
         path.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="fstore-fleet.", dir=arguments.directory) as directory:
         machine = Machine(arguments, schedule, Path(directory))
-        if machine.get_time() > -2 * arguments.warmup_seconds:
-            raise MeasurementError(f"--start-time must be at least {2 * arguments.warmup_seconds} s in the future")
+        has_only_a_node = machine.index in machine.nodes_by_machine and machine.index != machine.writer_machine
+        if machine.get_time() > get_setup_end(arguments) and not has_only_a_node:
+            raise MeasurementError(f"--start-time must be at least {-get_setup_end(arguments)} s in the future")
         machine.add_record(
             "plan",
             cpu_count=len(os.sched_getaffinity(0)),
@@ -168,7 +186,7 @@ def run_machine(arguments: argparse.Namespace, schedule: Schedule) -> bool:
                 has_succeeded = all(list(pool.map(run_task, tasks)))
             finally:
                 machine.is_cancelled.set()
-        if has_succeeded and arguments.check_answers and (followers := list_local_followers(machine)):
+        if has_succeeded and arguments.check_answers and (followers := list_read_followers(machine)):
             has_succeeded = run_task(partial(check_answers, machine, followers))
         machine.add_record("end")
         return has_succeeded

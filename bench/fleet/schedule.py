@@ -8,6 +8,7 @@ Action = Literal["start", "start-diskless", "kill", "terminate", "delete-disk", 
 
 # The length of each phase, or for rolling-restart of each follower's turn.
 PHASE_SECONDS = {
+    "warm-up": 15,
     "baseline": 15,
     "restart": 20,
     "empty-restart": 20,
@@ -17,6 +18,7 @@ PHASE_SECONDS = {
     "slow": 15,
     "external": 20,
     "primary-restart": 20,
+    "log-restart": 20,
     "cache-kill": 15,
     "cache-pause": 15,
     "rolling-restart": 5,
@@ -36,7 +38,7 @@ SETUP_SECOND = -(10**6)  # As early as possible.
 
 
 class NodeName(NamedTuple):
-    role: Literal["primary", "follower", "cache"]
+    role: Literal["primary", "follower", "cache", "log"]
     number: int
 
     def __str__(self) -> str:
@@ -44,6 +46,7 @@ class NodeName(NamedTuple):
 
 
 PRIMARY = NodeName("primary", 0)
+STANDBY = NodeName("primary", 1)  # A promotable follower without readers.
 
 
 @dataclass(frozen=True)
@@ -104,7 +107,7 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
     start = schedule.end
     end = start + seconds * (len(running) if name == "rolling-restart" else 1)
     schedule.phases.append(Phase(name, start, end))
-    if name == "baseline":
+    if name in {"baseline", "warm-up"}:
         return
     if name in {"add", "cold-start"}:
         first_index = len(schedule.list_followers())
@@ -123,8 +126,10 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
         schedule.add_fault(running[-1], start, end, (0, "kill"), (RESTART_DELAY_S, "start-diskless"))
     elif name == "restart":
         schedule.add_fault(running[0], start, end, (0, "kill"), (RESTART_DELAY_S, "start"))
-    elif name == "primary-restart":
-        schedule.add_steps(PRIMARY, start, (0, "kill"), (RESTART_DELAY_S, "start"))
+    elif name in {"primary-restart", "log-restart"}:
+        schedule.add_steps(
+            PRIMARY if name == "primary-restart" else NodeName("log", 0), start, (0, "kill"), (RESTART_DELAY_S, "start")
+        )
     elif name.startswith("cache-"):
         fault, repair = SINGLE_FAULTS[name.removeprefix("cache-")]
         schedule.add_steps(NodeName("cache", 0), start, (0, fault), (seconds * 2 // 3, repair))
@@ -137,17 +142,16 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
 
 
 def create_schedule(
-    phases: Sequence[tuple[str, int]], follower_count: int, added_count: int, cache_count: int
+    phases: Sequence[tuple[str, int]], follower_count: int, added_count: int, other_nodes: Sequence[NodeName]
 ) -> Schedule:
     """Second 0 is the start of the first phase. The followers start before it, unless a phase is cold-start."""
     schedule = Schedule(0 if any(name == "cold-start" for name, _ in phases) else follower_count)
     nodes = [PRIMARY, *(NodeName("follower", index) for index in range(schedule.initial_follower_count))]
-    nodes += [NodeName("cache", index) for index in range(cache_count)]
-    schedule.events = [Event(SETUP_SECOND, node, "start") for node in nodes]
+    schedule.events = [Event(SETUP_SECOND, node, "start") for node in [*nodes, *other_nodes]]
     for name, seconds in phases:
-        if name.startswith("cache-") and cache_count == 0:
-            raise ValueError(f"the phase {name} needs --cache-nodes")
-        if name not in {"baseline", "add", "cold-start"} and not schedule.list_running_followers():
+        if (role := name.partition("-")[0]) in {"cache", "log"} and all(node.role != role for node in other_nodes):
+            raise ValueError(f"the phase {name} needs --{role}-nodes")
+        if name not in {"warm-up", "baseline", "add", "cold-start"} and not schedule.list_running_followers():
             raise ValueError(f"no follower runs in the phase {name}")
         add_phase(schedule, name, seconds, follower_count, added_count)
     return schedule

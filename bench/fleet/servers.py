@@ -7,7 +7,6 @@ import subprocess
 import tempfile
 import time
 from contextlib import closing
-from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -19,7 +18,7 @@ from harness.process import Process, build_environment
 from harness.store import format_store_url
 
 from .machine import Machine, get_dataset_options, get_loaded_directory, is_listening
-from .schedule import PRIMARY, NodeName
+from .schedule import PRIMARY, STANDBY, NodeName
 
 THROTTLE_PERIOD_S = 0.02
 THROTTLE_FACTOR = 10
@@ -93,33 +92,46 @@ def get_node_options(machine: Machine, name: NodeName) -> Options:
     arguments, address = machine.arguments, machine.get_node_address(name)
     memory_mib = arguments.memory_mib if name.role == "follower" else max(arguments.memory_mib, 1024)
     options: Options = {"store": machine.store_url, "advertise": address, **machine.get_listen_options(address)}
-    options |= {"cache-only": name.role == "cache", "memory-cache": f"{memory_mib}MiB"}
+    options |= {"cache-only": name.role == "cache", "promotable": name == STANDBY, "memory-cache": f"{memory_mib}MiB"}
     settings: Options = arguments.node_option | dict(getattr(arguments, f"{name.role}_option"))
     return options | settings
 
 
+def set_log_members(machine: Machine) -> None:
+    addresses = [machine.get_node_address(NodeName("log", index)) for index in range(machine.arguments.log_nodes)]
+    for address in [machine.primary_address, *addresses]:
+        machine.wait_for_listener(address)
+    machine.run_command("log", "--store", machine.store_url, "--nodes", ",".join(addresses))
+
+
 def run_node(machine: Machine, name: NodeName) -> None:
     arguments, address = machine.arguments, machine.get_node_address(name)
-    # An existing store keeps its packs after a run, so their copies stay useful.
-    cache_directory = (arguments.directory if arguments.store else machine.directory) / f"fstore-fleet-{name}"
+    # An existing store keeps its packs and its log nodes after a run, so their files are needed again.
+    directory = (arguments.directory if arguments.store else machine.directory) / f"fstore-fleet-{name}"
     disk_options: Options = {}
-    if name != PRIMARY or arguments.primary_disk:
-        disk_options = {"cache-dir": cache_directory, "disk-cache": f"{arguments.disk_mib}MiB"}
-    if name != PRIMARY:
+    if name.role != "primary" or arguments.primary_disk:
+        disk_options = {"cache-dir": directory, "disk-cache": f"{arguments.disk_mib}MiB"}
+    if name.role != "log" and name != PRIMARY:
         machine.wait_for_listener(machine.primary_address)
     elif not arguments.store:
         machine.wait_for_listener(machine.store_address)
+
+    def spawn_node(has_disk: bool) -> Node:
+        if name.role == "log":
+            return cluster.spawn_log_node(data_dir=directory, busy_poll=False, **machine.get_listen_options(address))
+        options = (disk_options if has_disk else {}) | get_node_options(machine, name)
+        return cluster.spawn_node("primary" if name == PRIMARY else "follower", False, **options)
+
     events = machine.schedule.list_events(name)
     node: Node | None = None
     with machine.open_cluster(str(name), address) as cluster:
-        spawn_node = partial(cluster.spawn_node, "primary" if name == PRIMARY else "follower", False)
         for index, event in enumerate(events):
             machine.sleep_until(event.second)
             if event.action == "delete-disk":
-                shutil.rmtree(cache_directory)
+                shutil.rmtree(directory)
             elif node is None:
                 start = machine.get_time()
-                node = spawn_node(**(disk_options if event.action == "start" else {}) | get_node_options(machine, name))
+                node = spawn_node(event.action == "start")
                 while not is_listening(address):
                     node.assert_running()
                     machine.sleep_until(machine.get_time() + LISTENER_POLL_INTERVAL_S)

@@ -147,7 +147,7 @@ LOG_FAULTS = Scenario(
     "one log node fails in each way, for --seconds each",
     measure_log_faults,
     FAULT_FIGURES,
-    DEFAULTS | {"log_nodes": 3, "seconds": 10, "bench_option": READS_OF_EVERY_KIND},
+    DEFAULTS | {"seconds": 10, "bench_option": READS_OF_EVERY_KIND},
     add_fault_options,
 )
 STORE_OUTAGE = Scenario(

@@ -129,7 +129,7 @@ def test_installation_from_a_clone_runs_the_shop_workload(cluster, pytestconfig,
     run_checked(*git, "commit", "--no-gpg-sign", "--message=Test", cwd=pytestconfig.rootpath)
     run_checked("git", "clone", origin.as_uri(), clone)
 
-    settings = ["FSTORE_FOLLOWERS=1", "FSTORE_PIN=0", f"FSTORE_BASE_PORT={cluster.reserve_ports(3)}"]
+    settings = ["FSTORE_FOLLOWERS=1", "FSTORE_PIN=0", f"FSTORE_BASE_PORT={cluster.reserve_ports(6)}"]
     run_checked("env", *settings, "scripts/run.sh", *SMALL_WORKLOAD, cwd=clone)
     assert not re.search("GTest|liburing|libzstd", (clone / "build/release/CMakeCache.txt").read_text())
     run_checked("cmake", "--install", "build/release", "--prefix", prefix, cwd=clone)

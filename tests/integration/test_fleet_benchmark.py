@@ -11,7 +11,7 @@ def run_scenario(cluster, pytestconfig, scenario, *options):
     result = run_program(
         *(pytestconfig.rootpath / "bench/run.py", "fleet", "local", scenario, "--fstore", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
-        *("--base-port", cluster.reserve_ports(14), "--latency-profile", "none", "--followers", 3),
+        *("--base-port", cluster.reserve_ports(18), "--latency-profile", "none", "--followers", 3),
         *("--data-mib", 16, "--memory-mib", 64, "--disk-mib", 128, "--added-followers", 1),
         # The writer counts a schema change as failed while every churning merchant, one in 20, has one in flight.
         *("--merchants", 2000),
@@ -40,13 +40,14 @@ def test_faults_fail_no_read_on_the_other_followers(cluster, pytestconfig):
 
 
 def test_every_answer_is_checked_through_faults_of_cache_nodes_and_the_primary(cluster, pytestconfig):
-    names = ["baseline", "cache-kill", "restart", "primary-restart"]
-    options = ["--cache-nodes", 2, "--check-answers", "--phases", *(f"{name}=2" for name in names)]
+    names = ["baseline", "cache-kill", "restart", "primary-restart", "log-restart"]
+    options = ["--cache-nodes", 2, "--log-nodes", 3, "--check-answers", "--phases", *(f"{name}=2" for name in names)]
     phases = run_scenario(cluster, pytestconfig, "two-copies", *options)
     assert phases["cache-kill"]["others_failed"] == 0
     assert phases["baseline"]["cache_max_resident_mib"] > 0
     paths = (cluster.directory / "output").glob("machine-*.jsonl")
     records = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    assert json.loads((cluster.directory / "output/summary.json").read_text())["checked_percent"] > 50
     checked_names = sorted(
         record["generator"] for record in records if record.get("generator", "").endswith(".history")
     )

@@ -198,6 +198,7 @@ void Statistics::count_read(const ReadSample& read) {
     return adoption != node.adoption_times.end() && *adoption + delay <= read.receive_time + kAdoptionWindow;
   };
   const Duration latency = history::has_position(read.outcome) ? elapsed : std::max(elapsed, timeout);
+  minute_latency_.record_duration(latency);
   if (overlaps_window(kControlWindowDelay)) control_latency_.record_duration(latency);
   if (!overlaps_window(0s)) return;
   for (Histogram* histogram : {&adoption_latency_, &node.adoption_latency, &interval_.adoption_latency}) {
@@ -219,6 +220,9 @@ void Statistics::finish_second() {
                convert_to_ms(current_lag_.get_percentile(99)));
   }
   if (second > 0) worst_second_p99_ = std::max(worst_second_p99_, current_reads_.latency.get_percentile(99));
+  if (second > 0 && second % 60 == 0) {
+    minute_p99s_ms_.emplace_back(convert_to_ms(std::exchange(minute_latency_, {}).get_percentile(99)));
+  }
   json::object point = describe_second(std::exchange(current_reads_, {}), std::exchange(current_lag_, {}));
   point["second"] = second;
   point["writes"] = current_writes_.latency.get_count();
@@ -315,6 +319,7 @@ json::object Statistics::finish_report() {
           {"send_delay", describe_histogram(send_delay_)},
           {"checker_stalls", context_.events.get_stall_count()},
           {"nodes", std::move(nodes)},
+          {"read_p99_ms_by_minute", std::move(minute_p99s_ms_)},
           {"series", std::move(series_)}};
 }
 

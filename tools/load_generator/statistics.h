@@ -109,6 +109,8 @@ class Statistics {
   Histogram lag_;
   Histogram current_lag_;
   Histogram send_delay_;
+  Histogram minute_latency_;  // Of the reads in the current minute of the measurement.
+  boost::json::array minute_p99s_ms_;
   history::Position acknowledged_position_ = 0;
   TimePoint last_commit_time_;
   Duration longest_write_outage_{};
