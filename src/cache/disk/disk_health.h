@@ -35,9 +35,11 @@ class DiskHealth {
   void record_finished_read(Duration latency, TimePoint now) {
     // Rarely written, because all threads share it.
     if (now - last_read_time_.load(std::memory_order_relaxed) >= 1ms) last_read_time_ = now;
+    if (latency > kMaxFastReadLatency) slow_read_count_.fetch_add(1, std::memory_order_relaxed);
     if (is_suspended && latency <= kMaxProbeLatency) is_suspended = false;
   }
   [[nodiscard]] TimePoint get_last_read_time() const { return last_read_time_; }
+  [[nodiscard]] uint64_t get_slow_read_count() const { return slow_read_count_; }
   void suspend_disk(Duration stall_duration) {
     if (is_suspended.exchange(true)) return;
     record_rare_branch("disk suspended");
@@ -52,11 +54,13 @@ class DiskHealth {
 
  private:
   static constexpr Duration kMaxProbeLatency = 25ms;
+  static constexpr Duration kMaxFastReadLatency = 2ms;
 
   mutable Mutex mutex_;
   std::string last_error_ ABSL_GUARDED_BY(mutex_);
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<uint64_t> error_count_ = 0;
+  alignas(64) std::atomic<uint64_t> slow_read_count_ = 0;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };
 

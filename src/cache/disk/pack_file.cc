@@ -16,6 +16,8 @@ constexpr uint64_t kMaxGrowthBytes = 8 * kGiB;
 constexpr Duration kRetryInterval = 1s;
 // A read can queue behind one write, so writes are short.
 constexpr uint64_t kWriteBytes = 256 * kKiB;
+// The resolution of timers. Shorter delays accumulate.
+constexpr Duration kMinWriteDelay = 1ms;
 
 struct Record {
   PackId pack = 0;
@@ -230,7 +232,7 @@ void PackFile::erase_record(uint32_t record_index) {
   free_records_.push_back(record_index);
 }
 
-Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes) {
+Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes, bool is_paced) {
   const uint64_t recreation_count = recreation_count_;
   Future<Status> padding = make_ready_future(Status());
   for (uint64_t offset = 0; offset < bytes->size();) {
@@ -240,6 +242,10 @@ Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedByte
                                      if (!part) part = ByteRange{file_offset, length};
                                    });
     FSTORE_CHECK(part);
+    if (const TimePoint now = get_current_time(); is_paced) {
+      const TimePoint start_time = pacer_.schedule_write(part->length, health_.get_slow_read_count(), now);
+      if (start_time > now + kMinWriteDelay) co_await sleep_until(start_time);
+    }
     const auto written_range = make_interval(part->offset, round_up(part->length, kDiskBlockBytes));
     stale_ranges_.subtract(written_range);
     unconfirmed_ranges_.subtract(written_range);

@@ -6,6 +6,7 @@
 #include "cache/disk/disk_device.h"
 #include "cache/disk/disk_health.h"
 #include "cache/disk/pack_index.h"
+#include "cache/disk/write_pacer.h"
 
 namespace fstore {
 
@@ -33,8 +34,8 @@ class PackFile {
   // Finds out whether a full file system has space again. Not concurrent with allocate_pack().
   Task<> retry_growth() { co_await grow_file(0); }
   void release_allocation(const Allocation& allocation);
-  // After a success, the caller adds the allocation to the index.
-  Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes);
+  // After a success, the caller adds the allocation to the index. If `is_paced`, the writes yield to slow reads.
+  Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes, bool is_paced = false);
   // Does nothing unless the pack is stored.
   void remove_pack(PackId pack);
   // Durably overwrites what is left of the packs that were removed before the call, by this process or an earlier one.
@@ -79,6 +80,7 @@ class PackFile {
   uint32_t record_count_ = 0;
   std::vector<uint32_t> free_records_;
   ExtentAllocator allocator_;
+  WritePacer pacer_;
   boost::icl::interval_set<uint64_t> stale_ranges_;  // Of the data file. They may hold the bytes of removed packs.
   // Taken from `stale_ranges_` by an erasure that is running or has failed.
   boost::icl::interval_set<uint64_t> unconfirmed_ranges_;

@@ -292,7 +292,9 @@ Task<Status> PackFiller::copy_pack(PackFetch fetch, PackFile::Allocation allocat
   if (const auto entry = retries_.find(fetch.pack); entry != retries_.end()) entry->second.awaits_store = false;
   index_.set_buffer(fetch.pack, *bytes);
   changed_.notify_all();
-  const Status status = co_await file_.write_pack(fetch.pack, allocation, std::move(*bytes));
+  // Reads of a pack that no disk has go to the store, which is slower than a busy device.
+  const bool is_paced = !fetch.is_urgent && index_.find_pack(fetch.pack).value_or(PackState()).role == PackRole::kOwner;
+  const Status status = co_await file_.write_pack(fetch.pack, allocation, std::move(*bytes), is_paced);
   if (!status) {
     health_.report_error(status.error());
     refusal_time_ = get_current_time();

@@ -15,6 +15,7 @@ constexpr Duration kInspectionInterval = 100us;
 constexpr size_t kMaxInspectedCount = 3;
 // Of the utilization of two loops. The arrivals of an interval alone cause a smaller one.
 constexpr double kMinUtilizationDifference = 0.15;
+constexpr double kBusyUtilization = 0.25;
 constexpr double kSaturatedUtilization = 0.9;
 
 double compute_utilization(std::chrono::duration<double> wait_time, Duration interval) {
@@ -47,6 +48,7 @@ class ConnectionBalancer::Reader final : private EventLoop::Poller {
 
   EventLoop& loop;
   ConnectionGroup group;
+  std::atomic<bool> is_busy = false;  // In the last balancing interval.
 
  private:
   bool poll() override {
@@ -79,6 +81,15 @@ ConnectionBalancer::ConnectionBalancer(SessionContext& context, std::span<EventL
 
 ConnectionBalancer::~ConnectionBalancer() = default;
 
+void ConnectionBalancer::add_accepted_connection(size_t loop_index, Socket socket) {
+  for (const auto& reader : readers_) {
+    if (&reader->loop == &Executor::get_current() && reader->is_busy) {
+      return reader->group.add_own_connection(std::move(socket));
+    }
+  }
+  add_connection(loop_index, std::move(socket));
+}
+
 void ConnectionBalancer::add_connection(size_t loop_index, Socket socket) {
   const TimePoint now = BootClock::now();
   Reader* reader = nullptr;
@@ -107,6 +118,7 @@ double ConnectionBalancer::balance_load(TimePoint now) {
   double idle_cpu_count = 0;
   for (const auto& reader : readers_) {
     const double utilization = reader->measure_utilization(now, interval);
+    reader->is_busy = utilization > kBusyUtilization;
     idle_cpu_count += 1 - utilization;
     if (!reader->is_stalled(now, kMinBlockedDelay)) loads.push_back({utilization, reader.get()});
   }

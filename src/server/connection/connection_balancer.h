@@ -28,6 +28,10 @@ class ConnectionBalancer {
   void reclaim_memory();
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
+  // Called on any executor. Like add_connection(), but a busy reader that calls it keeps the connection, which saves a
+  // wakeup. Balancing corrects that if the connection lasts.
+  void add_accepted_connection(size_t loop_index, Socket socket);
+
   // Called by one thread, every kBalancingInterval. Returns the sum of the shares of that time for which the loops were
   // idle.
   double balance_load(TimePoint now);

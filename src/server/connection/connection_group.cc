@@ -219,8 +219,9 @@ void ConnectionGroup::release_connection(Connection& connection, Socket socket, 
   }
   NodeApi& node = worker_.context.node;
   const ChannelKind kind = connection.get_session().get_channel_kind();
+  // A peer's connection never moves, and one busy loop may have accepted all of them.
   auto& loop = kind == ChannelKind::kLog           ? control_loop_
-               : kind == ChannelKind::kClientReads ? loop_
+               : kind == ChannelKind::kClientReads ? groups_[next_peer_group_index_++ % groups_.size()]->loop_
                                                    : dynamic_cast<EventLoop&>(node.get_warm_executor());
   loop.post([&node, &loop, kind, socket = std::move(socket), login = connection.get_login()]() mutable {
     auto channel =

@@ -29,6 +29,11 @@ class ConnectionGroup final : private Connection::Owner {
   // Passes connections that cause `share` of this loop's work to `target`, each when it has finished a request.
   void shed_load(double share, bool is_saturated, ConnectionGroup& target);
 
+  // Like add_connection(), on this group's loop.
+  void add_own_connection(Socket socket) {
+    ++connection_count_;
+    adopt_connection({std::move(socket)});
+  }
   // On this group's loop. Takes some of the connections that wait for the loop of `victim`, and returns whether it did.
   bool steal_connections(ConnectionGroup& victim);
 
@@ -61,6 +66,7 @@ class ConnectionGroup final : private Connection::Owner {
   MigrationBudget migration_budget_;
   ConnectionGroup* migration_target_ = nullptr;
   bool is_draining_ = false;
+  size_t next_peer_group_index_ = groups_.size();
   const Connection::Environment environment_{loop_, worker_, *this, round_, migration_budget_};
   // Includes those that have ended or moved, until a posted callback destroys them.
   boost::unordered_flat_map<const Connection*, std::unique_ptr<Connection>> connections_;

@@ -9,10 +9,13 @@
 
 #include <cerrno>
 
+#include "runtime/base/task_group.h"
+
 namespace fstore {
 namespace {
 
-constexpr int kMaxAcceptsPerEvent = 64;
+// A flood of connections must not delay the other clients of an accepting loop.
+constexpr int kMaxAcceptsPerEvent = 8;
 // The pool of one client.
 constexpr int kMaxBurstCount = 256;
 constexpr Duration kAcceptRetryDelay = 50ms;
@@ -46,8 +49,66 @@ size_t count_available_descriptors() {
   return limit.rlim_cur - std::min<size_t>(limit.rlim_cur / 2, kReservedDescriptorCount);
 }
 
-Listener::Listener(FileDescriptor socket, EventLoop& loop, Options options)
-    : socket_(std::move(socket)), loop_(loop), options_(std::move(options)) {
+// Accepts on one loop.
+class Listener::Acceptor final : private EventLoop::Watcher {
+ public:
+  Acceptor(Listener& listener, EventLoop& loop) : listener_(listener), loop_(loop) { watch_socket(); }
+  ~Acceptor() override { loop_.unwatch(descriptor_); }
+
+ private:
+  // A connection wakes only one of the loops that sleep.
+  void watch_socket() { loop_.watch(descriptor_, EPOLLIN | EPOLLEXCLUSIVE, *this); }
+
+  // The loops share the rate limit without a lock, so concurrent ones can slightly exceed it.
+  void handle_events(uint32_t /*events*/) override {
+    const TimePoint now = loop_.get_time();
+    const Duration interval = listener_.accept_interval_;
+    for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
+      const TimePoint accept_time = std::max(listener_.next_accept_time_.load(), now - kMaxBurstCount * interval);
+      if (accept_time > now && interval > 0s) return tasks_.spawn(pause_accepting(accept_time - now));
+      if (!accept_connection(now)) return;
+      listener_.next_accept_time_ = std::max(listener_.next_accept_time_.load(), accept_time) + interval;
+    }
+  }
+
+  // Returns false if no further connection can be accepted now.
+  bool accept_connection(TimePoint now) {
+    FileDescriptor descriptor(accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (descriptor.is_open()) {
+      listener_.admit_connection(Socket(std::move(descriptor)), now);
+      return true;
+    }
+    const int error_number = errno;
+    if (error_number == EINVAL) {  // After stop_listening().
+      loop_.unwatch(descriptor_);
+      return false;
+    }
+    if (error_number != EMFILE && error_number != ENFILE && error_number != ENOBUFS && error_number != ENOMEM) {
+      return error_number != EAGAIN;  // Other errors concern one pending connection only.
+    }
+    if (now - listener_.last_warning_time_.load() >= kWarningInterval) {
+      listener_.last_warning_time_ = now;
+      spdlog::warn("cannot accept connections: {}", describe_errno(error_number));
+    }
+    tasks_.spawn(pause_accepting(kAcceptRetryDelay));
+    return false;
+  }
+
+  // The socket stays readable meanwhile, so the loop would spin.
+  Task<> pause_accepting(Duration duration) {
+    loop_.unwatch(descriptor_);
+    co_await sleep_for(duration);
+    watch_socket();
+  }
+
+  Listener& listener_;
+  EventLoop& loop_;
+  const int descriptor_ = listener_.socket_.get();
+  TaskGroup tasks_;
+};
+
+Listener::Listener(FileDescriptor socket, std::span<EventLoop> loops, Options options)
+    : socket_(std::move(socket)), options_(std::move(options)) {
   if (const size_t available_count = count_available_descriptors(); available_count < options_.max_connection_count) {
     spdlog::info("RLIMIT_NOFILE allows at most {} clients", available_count);
     options_.max_connection_count = available_count;
@@ -61,42 +122,22 @@ Listener::Listener(FileDescriptor socket, EventLoop& loop, Options options)
   }
   enable_keepalive(socket_);
   descriptor_table_thread_ = std::jthread(expand_descriptor_table, socket_.get());
-  loop_.watch(socket_.get(), EPOLLIN, *this);
+  for (EventLoop& loop : loops) acceptors_.push_back(std::make_unique<Acceptor>(*this, loop));
 }
 
-Listener::~Listener() { loop_.unwatch(socket_.get()); }
+Listener::~Listener() = default;
 
-void Listener::handle_events(uint32_t /*events*/) {
-  const TimePoint now = loop_.get_time();
-  next_accept_time_ = std::max(next_accept_time_, now - kMaxBurstCount * accept_interval_);
-  for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
-    if (next_accept_time_ > now) return tasks_.spawn(pause_accepting(next_accept_time_ - now));
-    if (!accept_connection()) return;
-    next_accept_time_ += accept_interval_;
-  }
-}
+void Listener::stop_listening() { shutdown(socket_.get(), SHUT_RDWR); }
 
-bool Listener::accept_connection() {
-  FileDescriptor descriptor(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!descriptor.is_open()) {
-    const int error_number = errno;
-    if (error_number != EMFILE && error_number != ENFILE && error_number != ENOBUFS && error_number != ENOMEM) {
-      return error_number != EAGAIN;  // Other errors concern one pending connection only.
-    }
-    if (const TimePoint now = loop_.get_time(); now - last_warning_time_ >= kWarningInterval) {
-      last_warning_time_ = now;
-      spdlog::warn("cannot accept connections: {}", describe_errno(error_number));
-    }
-    tasks_.spawn(pause_accepting(kAcceptRetryDelay));
-    return false;
-  }
-  if (get_connection_count() >= options_.max_connection_count &&
-      !options_.anonymous_connections->try_evict_oldest(loop_.get_time())) {
-    reject_connection(Socket(std::move(descriptor)));
+void Listener::admit_connection(Socket socket, TimePoint now) {
+  const size_t other_count = admitting_count_++;
+  if (other_count + get_connection_count() >= options_.max_connection_count &&
+      !options_.anonymous_connections->try_evict_oldest(now)) {
+    reject_connection(std::move(socket));
   } else {
-    assign_connection(Socket(std::move(descriptor)));
+    assign_connection(std::move(socket));
   }
-  return true;
+  --admitting_count_;
 }
 
 void Listener::assign_connection(Socket socket) {
@@ -110,13 +151,6 @@ void Listener::assign_connection(Socket socket) {
 void Listener::reject_connection(Socket socket) {
   ++options_.rejected_connection_count;
   if (tls_acceptors_.empty()) socket.send_bytes("-ERR max number of clients reached\r\n");
-}
-
-// The socket stays readable meanwhile, so the loop would spin.
-Task<> Listener::pause_accepting(Duration duration) {
-  loop_.unwatch(socket_.get());
-  co_await sleep_for(duration);
-  loop_.watch(socket_.get(), EPOLLIN, *this);
 }
 
 size_t Listener::get_connection_count() const {

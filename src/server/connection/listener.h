@@ -2,11 +2,11 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <thread>
 #include <vector>
 
 #include "runtime/base/event_loop.h"
-#include "runtime/base/task_group.h"
 #include "server/auth/node_security.h"
 #include "server/connection/tls_acceptor.h"
 
@@ -16,8 +16,8 @@ namespace fstore {
 size_t count_available_descriptors();
 
 // Accepts connections, performs their TLS handshakes, and distributes them round-robin over the threads that serve
-// them.
-class Listener final : private EventLoop::Watcher {
+// them. Of several accepting loops, the first that is free takes each connection.
+class Listener {
  public:
   struct Options {
     size_t thread_count = 1;
@@ -34,35 +34,39 @@ class Listener final : private EventLoop::Watcher {
     AnonymousConnections* anonymous_connections = nullptr;
   };
 
-  // It is constructed and destroyed on `loop`, or while that is not running.
-  Listener(FileDescriptor socket, EventLoop& loop, Options options);
-  ~Listener() override;
+  // It is constructed and destroyed while `loops` are not running, or on the only one.
+  Listener(FileDescriptor socket, std::span<EventLoop> loops, Options options);
+  Listener(FileDescriptor socket, EventLoop& loop, Options options)
+      : Listener(std::move(socket), {&loop, 1}, std::move(options)) {}
+  ~Listener();
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
 
-  // On the loop. After a first burst, it then accepts one connection per `interval`, and the others wait in the kernel.
+  // Thread-safe, like the next. After a first burst, it then accepts one connection per `interval`, and the others wait
+  // in the kernel.
   void set_accept_interval(Duration interval) { accept_interval_ = interval; }
+  // The kernel refuses connections from now on, and resets those that it has queued.
+  void stop_listening();
 
  private:
-  void handle_events(uint32_t events) override;
-  // Returns false if no further connection can be accepted now.
-  bool accept_connection();
+  class Acceptor;
+
+  void admit_connection(Socket socket, TimePoint now);
   void assign_connection(Socket socket);
   void reject_connection(Socket socket);
-  Task<> pause_accepting(Duration duration);
   [[nodiscard]] size_t get_connection_count() const;
 
   FileDescriptor socket_;
-  EventLoop& loop_;
   Options options_;
   AnonymousConnections own_anonymous_connections_;
   std::vector<std::unique_ptr<TlsAcceptor>> tls_acceptors_;  // One per thread, or none.
-  size_t next_thread_index_ = 0;
-  Duration accept_interval_{};
-  TimePoint next_accept_time_ = kDistantPast;
-  TimePoint last_warning_time_ = kDistantPast;
+  std::atomic<size_t> next_thread_index_ = 0;
+  std::atomic<size_t> admitting_count_ = 0;  // The connections that are accepted, and not yet counted elsewhere.
+  std::atomic<Duration> accept_interval_{};
+  std::atomic<TimePoint> next_accept_time_ = kDistantPast;
+  std::atomic<TimePoint> last_warning_time_ = kDistantPast;
   std::jthread descriptor_table_thread_;
-  TaskGroup tasks_;
+  std::vector<std::unique_ptr<Acceptor>> acceptors_;
 };
 
 }  // namespace fstore

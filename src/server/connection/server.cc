@@ -28,19 +28,20 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
     });
   }
   listener_.emplace(
-      std::move(listener), control_loop,
-      Listener::Options{reader_loops.size(), options.max_connection_count, options.security,
-                        options.session.auth_timeout, context_.rejected_connection_count,
-                        context_.failed_handshake_count, [this] { return balancer_.get_connection_count(); },
-                        [this](size_t index, Socket socket) { balancer_.add_connection(index, std::move(socket)); },
-                        &context_.clients.get_anonymous_connections()});
+      std::move(listener), reader_loops,
+      Listener::Options{
+          reader_loops.size(), options.max_connection_count, options.security, options.session.auth_timeout,
+          context_.rejected_connection_count, context_.failed_handshake_count,
+          [this] { return balancer_.get_connection_count(); },
+          [this](size_t index, Socket socket) { balancer_.add_accepted_connection(index, std::move(socket)); },
+          &context_.clients.get_anonymous_connections()});
   const Executor::Scope scope(control_loop);
   tasks_.spawn(supervise_readers());
 }
 
 Task<> Server::drain(TimePoint deadline) {
   tasks_.cancel_all();
-  listener_.reset();
+  listener_->stop_listening();
   balancer_.drain_connections();
   while (balancer_.get_connection_count() > 0 && get_current_time() < deadline) co_await sleep_for(kDrainCheckInterval);
 }

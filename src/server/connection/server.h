@@ -19,7 +19,7 @@ struct ServerOptions {
   NodeSecurity* security = nullptr;                // Outlives the server. Null for neither users nor TLS.
 };
 
-// Accepts connections on the control loop and distributes them over the reader loops. It is constructed before the
+// Accepts connections on the reader loops, and distributes them over those. It is constructed before the
 // loops run and destroyed after they have stopped; the node and the loops outlive it.
 class Server {
  public:

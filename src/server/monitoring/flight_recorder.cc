@@ -16,7 +16,7 @@ constexpr double kMaxSlowShare = 0.01;
 constexpr double kMinReadCount = 100;
 // At this rate a reader that sleeps for kSlowReadDuration has not merely lacked requests.
 constexpr double kMinReadsPerReaderUs = 0.002;
-constexpr double kSaturatedUtilization = 0.9;
+constexpr double kSaturatedUtilization = 0.85;
 // Replies are ordered, so one slow fetch delays several reads. A cause must explain this part of the slow ones.
 constexpr double kMinExplainedShare = 0.1;
 // Writes are the cause of a slow device if they are a quarter of its traffic, at 4 KiB for each read.
@@ -39,9 +39,13 @@ class Interval {
                                           std::pair(get_read_share(kStoreReads), SlowCause::kStore),
                                           std::pair(get_read_share(kSlowDiskReads), find_disk_cause()),
                                           std::pair(get_read_share(kSlowPeerReads), SlowCause::kPeers)});
-    if (share >= kMinExplainedShare * get_slow_share()) return cause;
+    const bool is_explained = share >= kMinExplainedShare * get_slow_share();
     const double lost_share = get_time_share(kReaderRunDelayUs) + get_time_share(kStealUs);
-    if (get_time_share(kReaderCpuUs) + lost_share < kSaturatedUtilization) return SlowCause::kRequests;
+    if (get_time_share(kReaderCpuUs) + lost_share < kSaturatedUtilization) {
+      return is_explained ? cause : SlowCause::kRequests;
+    }
+    // A saturated reader takes its completions late, so its disk seems slow.
+    if (is_explained && cause != find_disk_cause()) return cause;
     return lost_share > 1 - kSaturatedUtilization ? find_stall_cause() : SlowCause::kLoad;
   }
 

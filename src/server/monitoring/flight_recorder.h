@@ -43,7 +43,8 @@ struct FlightSample {
     kSlowPeerReads,
     kDiskWrittenBytes,
     kReaderCpuUs,
-    // What exceeds kSlowReadDuration of each time between two polls of a reader, in which it worked or slept.
+    // What exceeds kSlowReadDuration of each time between two polls of a reader, in which it worked, or slept
+    // and then found a backlog.
     kReaderStallUs,
     kReaderSleepUs,
     kReaderRunDelayUs,

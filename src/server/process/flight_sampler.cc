@@ -16,6 +16,7 @@ namespace {
 // The monitor's interval divides a second only roughly.
 constexpr Duration kMinSampleInterval = 950ms;
 constexpr Duration kMinLogInterval = 10s;
+constexpr int kBacklogDivisor = 10;
 
 // The mean steal time of the process's CPUs.
 uint64_t read_steal_us() {
@@ -64,8 +65,10 @@ bool FlightSampler::ReaderProbe::poll() {
   const Duration interval = now - std::min(now, std::exchange(poll_time_, now));
   const Duration earlier_wait_time = std::exchange(wait_time_, loop_.get_wait_time(now));
   if (interval > kSlowReadDuration) {
-    const bool has_slept = wait_time_ - earlier_wait_time > interval / 2;
-    (has_slept ? sleep_us : stall_us).increment((interval - kSlowReadDuration) / 1us);
+    const Duration work_time = interval - (wait_time_ - earlier_wait_time);
+    // A sleep that leaves no backlog has delayed nothing.
+    if (work_time < interval / kBacklogDivisor) return false;
+    (work_time < interval / 2 ? sleep_us : stall_us).increment((interval - kSlowReadDuration) / 1us);
   }
   return false;
 }
