@@ -161,7 +161,22 @@ def test_repair_of_a_manifest_keeps_the_writes_on_the_log_nodes(cluster):
     assert scan_orders(cluster.start_primary()) == [b"stored", b"unstored"]
 
 
-def test_repair_of_a_lost_segment_reports_the_loss(cluster):
+def test_repair_rebuilds_lost_segments_from_the_log_nodes(cluster):
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    cluster.enable_log_nodes()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    for key in "abcd":
+        assert writer.call("LOG.WAIT", writer.write("ROW.PUT", "orders", key, key), "WAIT", 30_000) > 0
+    crash_after_unstored_write(cluster, primary)
+    *_, lost_key, _, damaged_key = sorted(cluster.store.list_objects("log/"))
+    cluster.store.delete_object(lost_key)
+    damage_object(cluster, damaged_key)
+    assert "from the log nodes" in repair_database(cluster)
+    assert scan_orders(cluster.start_primary()) == [b"unstored", b"a", b"b", b"c", b"d"]
+
+
+def test_repair_of_a_segment_before_the_generation_reports_the_loss(cluster):
     primary = cluster.start_primary(checkpoint_interval="1h")
     writer = primary.connect()
     writer.write("TABLE.CREATE", "orders")

@@ -8,8 +8,10 @@
 
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
+#include "admin/repair/segment_rebuilder.h"
 #include "admin/repair/surviving_generation.h"
 #include "admin/status/cluster_prober.h"
+#include "server/connection/socket_transport.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/object_store/s3_client.h"
 
@@ -70,6 +72,16 @@ std::string format_plan(const repair::RepairPlan& plan) {
   return plan.newest_root.key_namespace.qualify_keys_in_text(std::move(text));
 }
 
+int report_unapplied_plan(bool may_lose_data) {
+  fmt::print("nothing was changed; to carry out this plan, pass --apply{}\n",
+             may_lose_data ? " --accept-data-loss" : "");
+  return kRepairNeededExitCode;
+}
+
+Task<Status> overwrite_object(ObjectStore& store, std::string key, SharedBytes body) {
+  co_return (co_await store.put_object({.key = std::move(key), .body = std::move(body)})).map([](const auto&) {});
+}
+
 class RepairCommand {
  public:
   RepairCommand(const RepairOptions& options, TaskRunner& runner, ObjectStore& store)
@@ -80,14 +92,22 @@ class RepairCommand {
     FSTORE_RETURN_IF_ERROR(check_nodes(nullptr));
     Result<repair::RepairPlan> plan = make_plan();
     FSTORE_RETURN_IF_ERROR(plan);
+    while (SharedBytes segment = take_rebuilt_segment(*plan)) {
+      const std::string key = get_log_key(plan->state.log.end_slot);
+      fmt::print("{}", plan->newest_root.key_namespace.qualify_keys_in_text(fmt::format(
+                           "problem: {}\nplan: rebuild '{}' from the log nodes, and diagnose again\nloss: none\n",
+                           plan->state.log.damage, key)));
+      if (!options_.applies_plan) return report_unapplied_plan(false);
+      FSTORE_RETURN_IF_ERROR(runner_.run_task(overwrite_object(store_, key, std::move(segment))));
+      plan = make_plan();
+      FSTORE_RETURN_IF_ERROR(plan);
+    }
     FSTORE_RETURN_IF_ERROR(check_nodes(&*plan));
     fmt::print("{}", format_plan(*plan));
     std::ignore = std::fflush(stdout);
     if (plan->problems.empty()) return EXIT_SUCCESS;
     if (!options_.applies_plan || (plan->may_lose_data() && !options_.accepts_data_loss)) {
-      fmt::print("nothing was changed; to carry out this plan, pass --apply{}\n",
-                 plan->may_lose_data() ? " --accept-data-loss" : "");
-      return kRepairNeededExitCode;
+      return report_unapplied_plan(plan->may_lose_data());
     }
     FSTORE_RETURN_IF_ERROR(check_plan_is_stable(*plan));
     std::random_device random;
@@ -107,6 +127,22 @@ class RepairCommand {
     repair::plan_generation(fetch_log_node_infos(addresses, options_.timeout, *connector), store_.get_location(),
                             *plan);
     return plan;
+  }
+
+  // Returns the segment at which `plan` ends the log if the log nodes have it, but each one only once.
+  SharedBytes take_rebuilt_segment(const repair::RepairPlan& plan) {
+    if (!repair::may_rebuild_segment(plan, store_.get_location())) return nullptr;
+    if (!rebuilt_segments_) {
+      Result<repair::RebuiltSegments> segments =
+          NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
+            SocketTransport transport(security.get());
+            return runner_.run_task(
+                repair::rebuild_segments(transport, plan.newest_root, store_.get_location(), options_.timeout));
+          });
+      if (!segments) fmt::print("problem: the log nodes could prevent the loss, but {}\n", segments.error().message);
+      rebuilt_segments_ = std::move(segments).value_or(repair::RebuiltSegments());
+    }
+    return std::exchange((*rebuilt_segments_)[plan.state.log.end_slot], nullptr);
   }
 
   // Fails if a primary answers, or a node that has writes which `plan` discards. Without a plan, it needs the root.
@@ -165,6 +201,7 @@ class RepairCommand {
   const RepairOptions& options_;
   TaskRunner& runner_;
   ObjectStore& store_;
+  std::optional<repair::RebuiltSegments> rebuilt_segments_;
 };
 
 int run_repair(RepairOptions options) {

@@ -1,1 +1,1 @@
-fstore_add_library(repair fstore_inspect fstore_admin_client)
+fstore_add_library(repair fstore_admin_client fstore_inspect fstore_quorum_log)
