@@ -190,3 +190,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} has log nodes, so fresh reads stop with its primary. Add a --promotable follower."
+
+      - alert: FstoreRouterReadsSlow
+        expr: histogram_quantile(0.99, rate(fstore_router_read_duration_seconds_bucket[2m])) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clients of {{ $labels.instance }} see a read p99 of {{ $value | humanizeDuration }}. See its SLOWLOG."
+
+      - alert: FstoreRouterReadsRefused
+        expr: rate(fstore_router_reads_refused_total[2m]) / rate(fstore_router_reads_total[2m]) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads through {{ $labels.instance }} are refused."
+
+      - alert: FstoreRouterWithoutPrimary
+        expr: fstore_router_has_primary == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no primary. Its log has the cause for each node."

@@ -15,6 +15,7 @@ from harness.client import LATEST
 from harness.ports import LOOPBACK, format_address
 from harness.process import run_program
 from harness.requirements import require_program
+from harness.router import start_router
 from harness.store import format_store_url
 from harness.waiting import TIMEOUT_S, wait_until
 
@@ -310,9 +311,11 @@ def test_log_options(cluster, tmp_path):
 def test_alert_rules_and_manual_name_served_metrics(cluster):
     require_program("promtool")
     _, endpoint = start_monitored_primary(cluster)
+    router_endpoint = Endpoint(cluster)
+    start_router(cluster, metrics_listen=router_endpoint.address)
     log_node_endpoint = Endpoint(cluster)
     cluster.start_log_node(metrics_listen=log_node_endpoint.address)
-    text = "\n".join(source.send_request("/metrics")[1] for source in (endpoint, log_node_endpoint))
+    text = "\n".join(source.send_request("/metrics")[1] for source in (endpoint, log_node_endpoint, router_endpoint))
     result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
     assert result.returncode == 0, result.stderr
     served_names = set(re.findall(r"^(?:# TYPE )?(fstore_\w+)", text, re.MULTILINE))
@@ -366,6 +369,12 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_memory_limit_bytes": "1000000000+0",
         "fstore_connections_rejected_total": "0+0",
         "fstore_clients_evicted_total": "0+0",
+        'fstore_router_read_duration_seconds_bucket{le="0.001"}': "0+1000",
+        'fstore_router_read_duration_seconds_bucket{le="0.1"}': "0+1000",
+        'fstore_router_read_duration_seconds_bucket{le="+Inf"}': "0+1000",
+        "fstore_router_reads_total": "0+100000",
+        "fstore_router_reads_refused_total": "0+1",
+        "fstore_router_has_primary": "1+0",
     }
     failures = {
         "FstoreNodeDown": {"up": "0+0"},
@@ -390,6 +399,9 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "FstoreDiskCacheErrors": {"fstore_disk_cache_errors_total": "0+1"},
         "FstoreMemoryOverLimit": {"fstore_process_rss_bytes": "2000000000+0"},
         "FstoreClientsRejected": {"fstore_clients_evicted_total": "0+1"},
+        "FstoreRouterReadsSlow": {'fstore_router_read_duration_seconds_bucket{le="0.001"}': "0+0"},
+        "FstoreRouterReadsRefused": {"fstore_router_reads_refused_total": "0+1000"},
+        "FstoreRouterWithoutPrimary": {"fstore_router_has_primary": "0+0"},
         "FstoreLogNodesMissing": {"fstore_log_members_working": "2+0"},
         "FstoreWritesUnstored": {"fstore_log_unstored_age_seconds": "60+0"},
         "FstoreNoPromotableFollower": {'fstore_promotable{node="follower"}': "0+0"},

@@ -65,6 +65,7 @@ Status run_router(const RouterArguments& arguments, std::optional<Duration> drai
   FSTORE_RETURN_IF_ERROR(metrics_listener);
 
   router::RouterProcessOptions options = arguments.options;
+  options.router.listen_address = arguments.listen_address;
   std::string login_command;
   options.router.requires_login = (*security)->get_connector().append_login(login_command) > 0;
   std::random_device entropy;
@@ -104,6 +105,8 @@ void add_router_options(CLI::App& command, RouterArguments& arguments) {
                   "Memory for the requests and replies of all clients", 16 * kMiB);
   add_duration_option(command, "--auth-timeout", options.router.auth_timeout,
                       "Time that a client has for the TLS handshake, and then for AUTH", 1ms);
+  add_duration_option(command, "--slowlog-threshold", options.router.slow_log_threshold,
+                      "Reads that take this long enter SLOWLOG");
   add_duration_option(command, "--drain-period", arguments.drain_period,
                       "Time for which the router is unready but serves after SIGTERM")
       ->default_str(format_duration(kDefaultDrainPeriod) + " if /readyz is in use, else 0");

@@ -70,6 +70,15 @@ std::string format_status(const boost::json::object& report) {
                        {"LIMITED-TABLES", "limited_table_count"},
                        {"MAX-RUNS", "max_run_count"},
                        {"MERGED/S", "input_bytes_per_second"}});
+  add_table("routers", {{"ROUTER", "listen_address"},
+                        {"HOST", "host"},
+                        {"NODES", "healthy_node_count"},
+                        {"CLIENTS", "client_count"},
+                        {"READS/S", "reads_per_second"},
+                        {"P99", "read_p99_us"},
+                        {"REFUSED/S", "refusals_per_second"},
+                        {"WRITES/S", "writes_per_second"},
+                        {"WRITE-P99", "write_p99_us"}});
   add_table("zones", {{"ZONE", "zone"},
                       {"DISKS", "disk_count"},
                       {"CONNECTED", "connected_disk_count"},

@@ -4,6 +4,7 @@
 
 #include "admin/status/log_report.h"
 #include "admin/status/report_values.h"
+#include "admin/status/router_report.h"
 #include "admin/status/tenant_report.h"
 #include "storage/metadata/format_upgrade.h"
 
@@ -157,6 +158,7 @@ class StatusBuilder {
             {"nodes", std::move(nodes)},
             {"log", std::move(log.summary)},
             {"merges", describe_merges()},
+            {"routers", list_routers(members)},
             {"zones", describe_zones()},
             {"tenants", list_busiest_tenants(members)},
             {"problems", std::move(problems_)}};

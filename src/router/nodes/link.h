@@ -33,6 +33,7 @@ class Link final : private Stream::Handler {
   // Null for `account` selects the rights of a client without a login.
   Upstream& acquire_upstream(Account* account, Protocol protocol);
   void remove_account(Account& account);
+  void send_frame(const Frame& frame);
   // Its reader thread may be stalled, so it gets no new requests until it delivers a byte.
   void record_late_reply();
   // Called periodically.
@@ -53,7 +54,6 @@ class Link final : private Stream::Handler {
   void receive_bytes(std::string_view bytes) override;
   void handle_end_of_stream(const Error* failure) override;
   void receive_frame(const Frame& frame);
-  void send_frame(const Frame& frame);
   void send_ping();
   [[nodiscard]] uint64_t get_output_offset() const { return flushed_bytes_ + output_.size(); }
 

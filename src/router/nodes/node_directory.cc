@@ -225,7 +225,7 @@ void NodeDirectory::update_ranks() {
 
 // `problem` is empty if there is none.
 void NodeDirectory::log_problem(const Backend& node, const std::string& problem) {
-  if (!options_.logs_node_events || std::exchange(entries_[node.index]->logged_problem, problem) == problem) return;
+  if (!options_.is_first_thread || std::exchange(entries_[node.index]->logged_problem, problem) == problem) return;
   if (problem.empty()) {
     log_event(spdlog::level::info, "node_usable", "a node is in use again", {{"address", node.address}});
   } else {

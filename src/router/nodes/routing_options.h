@@ -15,7 +15,7 @@ struct RoutingOptions {
   std::string zone;  // Empty makes every node local.
   TenantRule tenant_rule;
   uint64_t random_seed = 0;
-  bool logs_node_events = true;  // One thread does so for the process.
+  bool is_first_thread = true;  // It logs the nodes' events and reports to them, for the process.
   // For measurements; see journal/router.md.
   bool is_hedging_enabled = true;
   bool is_ejection_enabled = true;

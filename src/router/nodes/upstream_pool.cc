@@ -83,6 +83,12 @@ void UpstreamPool::fail_upstreams(const Backend& node, Failure failure) {
   for (Link* link : list_links(get_links(node))) link->fail(failure);
 }
 
+void UpstreamPool::send_report(std::string_view report) {
+  for (const Links& links : links_) {
+    if (!links.empty() && links.front()->is_connected()) links.front()->send_frame({FrameType::kReport, 0, 0, report});
+  }
+}
+
 UpstreamPool::Links& UpstreamPool::get_links(const Backend& node) {
   if (node.index >= links_.size()) links_.resize(node.index + 1);
   return links_[node.index];

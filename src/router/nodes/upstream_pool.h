@@ -21,6 +21,11 @@ class UpstreamPool {
   TimePoint update_time() { return now_ = executor_.get_time(); }
   [[nodiscard]] TimePoint get_time() const { return now_; }
 
+  // A request waits for up to this long to be sent, and so does its reply to be received. No node is to blame for that.
+  void set_turn_duration(Duration duration) { turn_duration_ = duration; }
+  // `report` describes the router, for `fstore status`.
+  void send_report(std::string_view report);
+
   // A node has just accepted this login.
   std::shared_ptr<Account> get_account(const std::string& user, const std::string& password);
   // True if Account::is_rejected has been set since the last call.
@@ -60,6 +65,7 @@ class UpstreamPool {
   Balancer& balancer_;
   RouterCounters& counters_;
   TimePoint now_ = executor_.get_time();
+  Duration turn_duration_{};
   AccountsById accounts_;
   boost::unordered_flat_map<std::pair<std::string, std::string>, uint64_t> account_ids_;  // By user and password.
   uint64_t next_account_id_ = 0;

@@ -25,6 +25,7 @@ void report_saturation(EventLoop& loop, Router& router) {
     const Seconds busy_time = elapsed_time - (wait_time - std::exchange(start_wait_time, wait_time));
     utilization = (utilization * kUtilizationWindow + busy_time) / (kUtilizationWindow + elapsed_time);
     router.set_saturated(utilization > kMaxUtilization);
+    router.set_turn_duration(duration_cast<Duration>(busy_time));
   });
 }
 
@@ -48,7 +49,7 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
     });
     const Executor::Scope scope(loop);
     ++thread_options.routing.random_seed;
-    thread_options.routing.logs_node_events = routers_.empty();
+    thread_options.routing.is_first_thread = routers_.empty();
     report_saturation(loop, routers_.emplace_back(thread_options, state_, connector_));
   }
   listener_.emplace(std::move(listener), control_loop_,

@@ -35,9 +35,8 @@ bool CommandDispatcher::try_start_request(const Request& request, size_t followi
   if (request.is_valid_read()) return try_start_read(request, following_count);
   if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
-  if (command.id == CommandId::kClient && is_diagnostic_command(command, request.arguments)) {
-    return try_start_diagnostic_command(request);
-  }
+  if (is_diagnostic_command(command, request.arguments)) return try_start_diagnostic_command(request);
+  if (command.id == CommandId::kLogWait) return try_start_log_wait(request);
   return try_execute_locally(request);
 }
 
@@ -121,6 +120,15 @@ bool CommandDispatcher::try_start_write(const Request& request) {
   return true;
 }
 
+bool CommandDispatcher::try_start_log_wait(const Request& request) {
+  RoutedRequest* wait = try_add_request(RequestType::kLogWait, request.read.arrival_time);
+  if (wait == nullptr) return false;
+  client::append_command(wait->bytes, request.arguments);
+  pipeline_.update_memory(*wait);
+  reads_.forward_request(*wait);
+  return true;
+}
+
 bool CommandDispatcher::try_start_login(const Request& request) {
   if (!pipeline_.is_empty()) return false;
   Result<LoginRequest> login = parse_login_request(*request.command, request.arguments, client_);
@@ -162,12 +170,13 @@ bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
   diagnostic->state = RequestState::kSent;
   RouterContext& context = session_.context;
   Executor* executor = context.process.diagnostic_executor;
-  // The router does not know a user's rights, so it sees only its own connections.
+  // The router does not know a user's rights, so it sees only its own connections and reads.
   DiagnosticCaller caller{client_, user_,
-                          context.options.requires_login ? Permissions() : Permissions::get_unrestricted()};
-  Task<DiagnosticReply> reply =
-      run_diagnostic_command({context.process.clients, nullptr, executor != nullptr ? *executor : context.executor},
-                             *request.command, request.arguments, std::move(caller));
+                          context.options.requires_login ? parse_rights(std::vector<std::string>{"read=*"}).value()
+                                                         : Permissions::get_unrestricted()};
+  Task<DiagnosticReply> reply = run_diagnostic_command(
+      {context.process.clients, &context.process.slow_log, executor != nullptr ? *executor : context.executor},
+      *request.command, request.arguments, std::move(caller));
   diagnostic_task_ = std::make_unique<TaskGroup>();
   diagnostic_task_->spawn(complete_diagnostic_command(*diagnostic, std::move(reply)));
   return true;
@@ -325,6 +334,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
       pipeline_.append_output(transaction_->finish_validation(request));
       break;
     case RequestType::kDiagnostic:
+    case RequestType::kLogWait:
     case RequestType::kLocal:
       pipeline_.append_output(request.reply);
   }

@@ -59,6 +59,7 @@ class CommandDispatcher {
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
   bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
+  bool try_start_log_wait(const Request& request);
   bool try_start_login(const Request& request);
   // Requires an empty pipeline.
   void verify_login(const std::optional<std::string>& user, std::string_view password, TimePoint arrival_time);

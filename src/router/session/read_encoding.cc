@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "runtime/client/resp.h"
 #include "server/session/commands.h"
 
@@ -88,6 +90,28 @@ void append_read(const RoutedRequest& request, const ReadOptions& options, std::
   }
   if (has_wait) client::append_argument(output.append("$4\r\nWAIT\r\n"), to_milliseconds(options.wait_timeout));
   if (options.has_barrier) output.append("$7\r\nBARRIER\r\n");
+}
+
+SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_time, TimePoint now) {
+  // The command's name, the count of ROW.MGET, and the first table and key.
+  const size_t count = std::min<size_t>(request.argument_count, 4);
+  const std::string bytes = fmt::format(
+      "*{}\r\n{}", count, skip_lines(request.bytes, request.is_verbatim ? 1 : 0).substr(0, 2 * kMaxKeyBytes + kKiB));
+  std::vector<std::string_view> arguments;
+  RequestParser().parse_request(bytes, arguments);
+  const Command& command = *find_command(arguments.front());
+  const size_t table_index = command.id == CommandId::kRowMultiGet ? 2 : 1;
+  const TimePoint start_time = std::max({request.arrival_time, request.start_time, previous_time});
+  SlowRead entry{
+      .end_time = now,
+      .duration = now - request.arrival_time,
+      .earlier_requests_wait = start_time - request.arrival_time,
+      .waits = {.pages = now - start_time},
+      .page_source = std::has_single_bit(request.tried_nodes) || request.tried_nodes == 0 ? "node" : "several-nodes",
+      .command = command.name};
+  if (command.name.starts_with("ROW.")) entry.table = arguments[table_index];
+  if (command.name.ends_with("GET")) entry.key = arguments[table_index + 1].substr(0, SlowRead::kMaxKeyBytes);
+  return entry;
 }
 
 }  // namespace fstore::router

@@ -2,6 +2,7 @@
 
 #include "router/session/routed_request.h"
 #include "server/resp/request_parser.h"
+#include "server/session/slow_log.h"
 
 namespace fstore::router {
 
@@ -11,5 +12,7 @@ bool has_room_for_options(Arguments arguments);
 void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request);
 // Appends the command with `options` instead of the client's, unless it is verbatim. `options.after` is set.
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output);
+// For a read that is answered `now`. The previous reply of its connection was delivered at `previous_time`.
+SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_time, TimePoint now);
 
 }  // namespace fstore::router

@@ -477,6 +477,12 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
   }
   is_borrowed ? pipeline.append_borrowed_output(reply) : pipeline.append_output(reply);
   context_.counters.read_durations.record_duration(latency);
+  if (latency >= context_.options.slow_log_threshold && context_.slow_log_limiter.try_add_entry(context_.get_time())) {
+    SlowRead entry = describe_slow_read(request, delivery_time_, context_.get_time());
+    entry.client = session_.client_entry->get_identity();
+    context_.process.slow_log.add_entry(std::move(entry));
+  }
+  delivery_time_ = context_.get_time();
   pipeline.remove_first_request();
 }
 

@@ -92,7 +92,8 @@ class ReadForwarder final : private Upstream::Owner {
   RouterContext& context_;
   absl::InlinedVector<Upstream*, 4> upstreams_;
   Upstream* pinned_upstream_ = nullptr;
-  uint64_t unspread_end_sequence_ = 0;  // While an earlier read is outstanding, new ones go to its node.
+  uint64_t unspread_end_sequence_ = 0;      // While an earlier read is outstanding, new ones go to its node.
+  TimePoint delivery_time_ = kDistantPast;  // Of the last reply.
   bool has_delivered_read_ = false;
   bool has_unsent_request_ = false;
 };

@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "router/session/router_info.h"
+
 namespace fstore::router {
 namespace {
 
 constexpr Duration kPeriod = 100ms;
+constexpr Duration kReportInterval = 1s;
 constexpr Duration kWaitingPeriod = 10ms;
 // Lets a router with few reads hedge them all.
 constexpr double kRetryTokensPerSecond = 20;
@@ -17,6 +20,7 @@ Router::Router(RouterOptions options, ProcessState& process, StreamTransport& tr
   tasks_.spawn(advance_scheduled_sessions());
   tasks_.spawn(retry_waiting_sessions());
   tasks_.spawn(run_periodic_work());
+  if (context_.options.routing.is_first_thread) tasks_.spawn(send_reports());
 }
 
 void Router::add_client(std::unique_ptr<Stream> stream) {
@@ -78,6 +82,13 @@ Task<> Router::retry_waiting_sessions() {
     context_.directory.request_reports();
     co_await sleep_for(kWaitingPeriod);
     schedule_waiting_sessions();
+  }
+}
+
+Task<> Router::send_reports() {
+  for (RouterSample previous{context_.executor.get_time()};;) {
+    co_await sleep_for(kReportInterval);
+    context_.upstreams.send_report(format_router_report(context_, previous));
   }
 }
 

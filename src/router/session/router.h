@@ -18,6 +18,8 @@ class Router final : private ClientSession::Owner {
   void stop_forwarding();
   // While it is true, pipelines are not divided among nodes, which saves system calls at the cost of affinity.
   void set_saturated(bool is_saturated) { context_.is_saturated = is_saturated; }
+  // For how long the thread has worked between its last two polls.
+  void set_turn_duration(Duration duration) { context_.upstreams.set_turn_duration(duration); }
 
   [[nodiscard]] const RouterContext& get_context() const { return context_; }
 
@@ -30,6 +32,7 @@ class Router final : private ClientSession::Owner {
   Task<> advance_scheduled_sessions();
   Task<> retry_waiting_sessions();
   Task<> run_periodic_work();
+  Task<> send_reports();
 
   RouterContext context_;
   IntrusiveList<ClientSession, &ClientSession::scheduled_hook> scheduled_sessions_;

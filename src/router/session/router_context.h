@@ -14,7 +14,9 @@ namespace fstore::router {
 
 struct RouterOptions {
   RoutingOptions routing;
+  std::string listen_address;
   bool requires_login = false;
+  Duration slow_log_threshold = SessionOptions().slow_log_threshold;
   Duration auth_timeout = 10s;
   size_t buffer_limit_bytes = 256 * kMiB;  // Of one thread.
 };
@@ -23,6 +25,7 @@ struct RouterOptions {
 struct ProcessState {
   Executor* diagnostic_executor = nullptr;  // For CLIENT LIST and CLIENT KILL. Null selects that of the caller.
   ClientRegistry clients;
+  SlowLog slow_log;
   TrustRegistry trust;
   std::deque<RouterCounters> counters;
   std::atomic<size_t> client_count = 0;
@@ -60,6 +63,7 @@ struct RouterContext {
   OverloadControl overload;
   BufferLimiter buffers{options.buffer_limit_bytes};
   RequestPool requests;
+  SlowLogLimiter slow_log_limiter;
   bool is_saturated = false;                // The thread has no CPU time to spare.
   bool is_stopping = false;                 // See Router::stop_forwarding().
   std::vector<std::string_view> arguments;  // Of the request that is being parsed.

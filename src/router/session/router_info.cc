@@ -66,20 +66,25 @@ class MetricList {
   std::vector<Metric> metrics_;
 };
 
+RouterSample take_sample(const ProcessState& process) {
+  RouterSample sample{get_current_time()};
+  for (const RouterCounters& counters : process.counters) {
+    sample.reads += counters.read_durations.get_counts();
+    sample.writes += counters.write_durations.get_counts();
+    sample.refusal_count += counters.failed_reads.get_value();
+  }
+  return sample;
+}
+
 void add_counters(const ProcessState& process, MetricList& metrics) {
   for (const auto& [name, counter, help] : kCounterFields) {
     uint64_t sum = 0;
     for (const RouterCounters& counters : process.counters) sum += (counters.*counter).get_value();
     metrics.add_number(name, sum, help);
   }
-  HistogramCounts reads;
-  HistogramCounts writes;
+  const auto [time, reads, writes, refusal_count] = take_sample(process);
   size_t buffer_bytes = 0;
-  for (const RouterCounters& counters : process.counters) {
-    reads += counters.read_durations.get_counts();
-    writes += counters.write_durations.get_counts();
-    buffer_bytes += counters.buffer_bytes;
-  }
+  for (const RouterCounters& counters : process.counters) buffer_bytes += counters.buffer_bytes;
   metrics.add_metric("read_duration_seconds", "From a read's arrival to its reply.").value = reads;
   metrics.add_metric("write_duration_seconds", "From a write's arrival to its reply.").value = writes;
   metrics.add_number("client_buffer_bytes", buffer_bytes, "Requests and replies in the router.");
@@ -154,6 +159,18 @@ std::string format_router_info(const RouterContext& context, Arguments selection
     }
   }
   return text;
+}
+
+std::string format_router_report(const RouterContext& context, RouterSample& previous) {
+  const RouterSample current = take_sample(context.process);
+  const RouterSample start = std::exchange(previous, current);
+  return fmt::format("id={:016x} listen={} interval_ms={} clients={} healthy_nodes={} refusals={} reads={} writes={}",
+                     context.options.routing.random_seed, context.options.listen_address,
+                     to_milliseconds(current.time - start.time), context.process.client_count.load(),
+                     std::ranges::count_if(context.directory.get_backends(), &Backend::is_healthy),
+                     current.refusal_count - start.refusal_count,
+                     format_histogram(current.reads.get_increase_since(start.reads)),
+                     format_histogram(current.writes.get_increase_since(start.writes)));
 }
 
 void write_router_role(const RouterContext& context, Position min_position, ReplyWriter writer) {

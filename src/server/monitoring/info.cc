@@ -109,6 +109,9 @@ InfoSection describe_replication(const InfoState& state) {
     connected_count += follower.is_connected ? 1 : 0;
   }
   section.add_number("connected_followers", connected_count, "Followers that receive the log from this node.");
+  for (size_t router_index = 0; const std::string& report : state.routers.list_reports(get_current_time())) {
+    section.add_text(fmt::format("router{}", router_index++), report);
+  }
   return section.take_section();
 }
 

@@ -8,6 +8,7 @@
 #include "admission/tenant_usage.h"
 #include "runtime/base/reclaimer.h"
 #include "server/monitoring/flight_recorder.h"
+#include "server/monitoring/router_reports.h"
 #include "storage/format/stored_format.h"
 #include "storage/metadata/store_challenge.h"
 
@@ -48,6 +49,7 @@ struct InfoState {
   Duration checkpoint_lag{};  // For how long the oldest applied write has been in no adopted checkpoint.
   std::map<std::string_view, std::string> problems;  // The messages of the failing health checks, by name.
   std::map<std::string, Follower> followers;         // By advertised address. Only the primary has any.
+  RouterReports routers;                             // Links write it from their threads.
   UsageHistory tenants;
   FlightRecorder flight_recorder;
   std::vector<ReaderThread> reader_threads;

@@ -37,6 +37,7 @@ enum class FrameType : uint8_t {
   kPing,          // From the router. The node sends it back.
   kDrain,         // The node is stopping, and closes each stream once it has answered its requests.
   kShortenWaits,  // From the router. The stream's client may be gone, so its reads get at most the default WAIT.
+  kReport,        // From the router, once a second. `bytes` describe it, for INFO and `fstore status`.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

@@ -285,6 +285,8 @@ Wait CommandExecutor::execute_link(Arguments arguments) {
   } else {
     link_request_ =
         std::make_unique<LinkRequest>(*reader_index, std::min<uint64_t>(*window_bytes, kMaxWindowBytes), client_entry_);
+    const Permissions& permissions = login_.get_permissions();
+    link_request_->may_report = permissions.has_right(Right::kMonitor) || permissions.has_right(Right::kReplicate);
     final_state_ = SessionState::kLinking;
     get_reply_writer().write_status("OK");
   }

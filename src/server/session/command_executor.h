@@ -25,6 +25,7 @@ struct LinkRequest {
   size_t reader_index = 0;  // Modulo the number of readers.
   size_t max_window_bytes = 0;
   std::shared_ptr<ClientEntry> client;
+  bool may_report = false;  // The user has a right that routers need.
 };
 
 // Authorizes and executes the requests of one session, and appends their replies in order. Only writes overlap: a write

@@ -41,6 +41,7 @@ LinkSession::LinkSession(SessionWorker& worker, LinkRequest request, Callback on
 }
 
 LinkSession::~LinkSession() {
+  worker_.context.info.routers.remove_report(request_.client->get_id());
   if (flush_timer_) worker_.executor.cancel_timer(*flush_timer_);
 }
 
@@ -116,6 +117,14 @@ bool LinkSession::receive_frame(const Frame& frame) {
       return true;
     case FrameType::kLogout:
       if (frame.id != kAnonymousHandle) logins_.erase(frame.id);
+      return true;
+    case FrameType::kReport:
+      if (request_.may_report) {
+        const std::string address = request_.client->get_identity().address;
+        std::string text = fmt::format("host={} {}", split_address(address).first,
+                                       frame.bytes.substr(0, RouterReports::kMaxReportBytes));
+        worker_.context.info.routers.set_report(request_.client->get_id(), std::move(text), receive_time_);
+      }
       return true;
     case FrameType::kPing:
       send_frame({FrameType::kPing});

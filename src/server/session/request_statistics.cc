@@ -3,8 +3,6 @@
 namespace fstore {
 namespace {
 
-constexpr size_t kMaxLoggedKeyBytes = 128;
-
 std::string_view get_page_source(const PendingRead* read) {
   if (read != nullptr && read->has_used_tier(PageTier::kStore)) return "store";
   return read != nullptr && read->has_used_tier(PageTier::kPeer) ? "peer" : "disk";
@@ -30,10 +28,7 @@ void sample_usage(SessionWorker& worker, const FinishedRequest& finished, const 
 void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, ClientEntry& client,
                    TimePoint previous_end_time, TimePoint now) {
   const Request& request = finished.request;
-  // While all reads are slow, a thread fills the log at most once a second.
-  if (!request.is_valid_read() || worker.slow_log_time > now) return;
-  worker.slow_log_time =
-      std::max(worker.slow_log_time, now - 1s) + Duration(1s) / static_cast<int64_t>(SlowLog::kMaxEntryCount);
+  if (!request.is_valid_read() || !worker.slow_log_limiter.try_add_entry(now)) return;
   const ReadRequest& read = request.read;
   SlowRead entry{.end_time = now,
                  .duration = now - read.arrival_time,
@@ -43,7 +38,7 @@ void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, Clien
                  .command = request.command->name,
                  .table = std::string(request.get_table()),
                  .client = client.get_identity()};
-  if (!read.rows.empty()) entry.key = read.rows[1].substr(0, kMaxLoggedKeyBytes);
+  if (!read.rows.empty()) entry.key = read.rows[1].substr(0, SlowRead::kMaxKeyBytes);
   worker.context.slow_log.add_entry(std::move(entry));
 }
 

@@ -54,7 +54,7 @@ struct SessionWorker {
   TenantView tenants{context.node.get_tenants()};
   int64_t served_surplus_bytes = 0;  // By how much the useful work of recent sheddable turns exceeds its minimum.
   UsageSampler usage;
-  TimePoint slow_log_time = kDistantPast;  // Before which this thread adds no entry.
+  SlowLogLimiter slow_log_limiter;
   TaskGroup detached_writes;
 };
 

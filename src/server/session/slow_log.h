@@ -12,6 +12,8 @@
 namespace fstore {
 
 struct SlowRead {
+  static constexpr size_t kMaxKeyBytes = 128;
+
   uint64_t id = 0;
   TimePoint end_time;
   Duration duration{};
@@ -40,6 +42,19 @@ class SlowLog {
   mutable Mutex mutex_;
   uint64_t next_id_ ABSL_GUARDED_BY(mutex_) = 0;
   std::deque<std::shared_ptr<const SlowRead>> entries_ ABSL_GUARDED_BY(mutex_);
+};
+
+// While all reads are slow, a thread fills the log at most once a second.
+class SlowLogLimiter {
+ public:
+  bool try_add_entry(TimePoint now) {
+    if (next_time_ > now) return false;
+    next_time_ = std::max(next_time_, now - 1s) + Duration(1s) / static_cast<int64_t>(SlowLog::kMaxEntryCount);
+    return true;
+  }
+
+ private:
+  TimePoint next_time_ = kDistantPast;
 };
 
 }  // namespace fstore
