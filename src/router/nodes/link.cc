@@ -3,7 +3,6 @@
 #include "router/nodes/upstream_pool.h"
 #include "runtime/base/coverage.h"
 #include "runtime/client/resp.h"
-#include "server/resp/input_buffer.h"
 
 namespace fstore::router {
 namespace {
@@ -117,7 +116,7 @@ void Link::receive_bytes(std::string_view bytes) {
   receive_time_ = node_->receive_time = pool_.update_time();
   ping_time_.reset();
   is_late_ = false;
-  if (bytes.size() < kReceiveBytes / 4 * 3) steady_time_ = receive_time_;
+  if (bytes.size() < kMaxNodeReceiveBytes / 2) steady_time_ = receive_time_;
   reader_.set_input(bytes);
   for (std::optional<Frame> frame; !is_closed_ && (frame = reader_.read_frame());) receive_frame(*frame);
   if (reader_.is_malformed() || (is_draining_ && upstreams_.empty())) fail(Failure::kLost);

@@ -5,11 +5,15 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/executor.h"
 #include "runtime/base/result.h"
 #include "runtime/base/task.h"
 
 namespace fstore::router {
+
+// A stream to a node delivers up to this much per turn of the loop, since it carries the replies of many clients.
+inline constexpr size_t kMaxNodeReceiveBytes = kMiB;
 
 // Used on one executor. Destroying it closes it and discards the unsent bytes.
 class Stream {

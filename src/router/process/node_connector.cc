@@ -54,7 +54,8 @@ Task<Result<std::unique_ptr<Stream>>> NodeConnector::connect(std::string address
   connect_loop_.post([this, address, deadline, promise] { tasks_.spawn(deliver_socket(address, deadline, promise)); });
   Result<Socket> socket = co_await promise.get_future();
   FSTORE_CO_RETURN_IF_ERROR(socket);
-  co_return std::make_unique<SocketStream>(dynamic_cast<EventLoop&>(Executor::get_current()), std::move(*socket));
+  co_return std::make_unique<SocketStream>(dynamic_cast<EventLoop&>(Executor::get_current()), std::move(*socket),
+                                           kMaxNodeReceiveBytes);
 }
 
 std::string NodeConnector::get_login_command() const {

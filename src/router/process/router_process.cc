@@ -74,7 +74,8 @@ RouterProcess::~RouterProcess() {
 void RouterProcess::add_client(size_t thread_index, Socket socket) {
   ++state_.client_count;
   loops_[thread_index].post([this, thread_index, socket = std::move(socket)]() mutable {
-    routers_[thread_index].add_client(std::make_unique<SocketStream>(loops_[thread_index], std::move(socket)));
+    routers_[thread_index].add_client(
+        std::make_unique<SocketStream>(loops_[thread_index], std::move(socket), kReceiveBytes));
   });
 }
 

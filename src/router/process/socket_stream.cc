@@ -71,8 +71,15 @@ bool SocketStream::send_unsent_bytes() {
 }
 
 bool SocketStream::receive_bytes() {
-  thread_local const auto kBuffer = std::make_unique<std::array<char, kReceiveBytes>>();
-  const Transfer transfer = socket_.receive_bytes(*kBuffer);
+  thread_local const auto kBuffer = std::make_unique<std::array<char, kMaxNodeReceiveBytes>>();
+  const std::span<char> buffer(kBuffer->data(), max_receive_bytes_);
+  Transfer transfer = socket_.receive_bytes(buffer);
+  // TLS returns a few records at a time. The next event reports a failure again.
+  for (size_t byte_count = transfer.byte_count;
+       socket_.uses_tls() && byte_count >= kReceiveBytes / 4 && transfer.byte_count + kReceiveBytes <= buffer.size();) {
+    byte_count = socket_.receive_bytes(buffer.subspan(transfer.byte_count)).byte_count;
+    transfer.byte_count += byte_count;
+  }
   if (transfer.is_failed()) {
     fail(socket_.get_error(transfer));
   } else if (transfer.is_end_of_stream) {

@@ -9,7 +9,8 @@ namespace fstore::router {
 class SocketStream final : public Stream, private EventLoop::Watcher {
  public:
   // `socket` is connected, and past its TLS handshake.
-  SocketStream(EventLoop& loop, Socket socket) : loop_(loop), socket_(std::move(socket)) {}
+  SocketStream(EventLoop& loop, Socket socket, size_t max_receive_bytes)
+      : loop_(loop), socket_(std::move(socket)), max_receive_bytes_(max_receive_bytes) {}
   ~SocketStream() override { loop_.unwatch(socket_.get_descriptor()); }
   SocketStream(const SocketStream&) = delete;
   SocketStream& operator=(const SocketStream&) = delete;
@@ -34,6 +35,7 @@ class SocketStream final : public Stream, private EventLoop::Watcher {
 
   EventLoop& loop_;
   Socket socket_;
+  const size_t max_receive_bytes_;
   Handler* handler_ = nullptr;
   std::optional<uint32_t> watched_events_;
   bool is_receiving_ = true;
