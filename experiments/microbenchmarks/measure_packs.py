@@ -52,8 +52,10 @@ def measure_writes(step: str, primary: Node, nodes: dict[str, Node]) -> None:
 
 def measure_cluster(cluster: Cluster, pack_count: int) -> None:
     def spawn_follower(name: str) -> Node:
-        options = {"cache_dir": cluster.directory / name, "disk_cache": f"{pack_count * PACK_BYTES * 3 // 2}B"}
-        return cluster.spawn_node("follower", memory_cache="8GiB", promotable=True, **options)
+        directory, capacity = cluster.directory / name, f"{pack_count * PACK_BYTES * 3 // 2}B"
+        return cluster.spawn_node(
+            "follower", memory_cache="8GiB", promotable=True, cache_dir=directory, disk_cache=capacity
+        )
 
     with report_duration("the primary starts and commits"):
         primary = cluster.start_primary(memory_cache="8GiB")
