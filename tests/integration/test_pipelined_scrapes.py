@@ -10,7 +10,6 @@ from harness.ports import LOOPBACK, format_address
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="each round of the event loop evicts only one connection", strict=False)
 def test_probe_is_answered_beside_pipelined_scrapes(cluster):
     port = cluster.reserve_ports()
     primary = cluster.start_primary(metrics_listen=format_address(port))

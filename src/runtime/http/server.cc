@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kAcceptRetryDelay = 100ms;
 // A connection has this long for a request, however many others arrive.
 constexpr Duration kMinEvictionAge = 100ms;
+// This fraction of the connections is evicted at once, since that takes a round of the loop, in which all may be
+// served.
+constexpr size_t kEvictionDivisor = 4;
 
 // sendfile() has no equivalent of MSG_NOSIGNAL.
 void block_sigpipe() {
@@ -56,7 +59,7 @@ Task<> HttpServer::accept_connections() {
   size_t accepted_count = 0;
   while (true) {
     if (options_.evicts_connections) {
-      while (connection_count_ > options_.max_connection_count) co_await evict_oldest_connection(*workers_.front());
+      while (connection_count_ > options_.max_connection_count) co_await evict_oldest_connections(*workers_.front());
     } else {
       while (connection_count_ >= options_.max_connection_count) co_await sleep_for(kAcceptRetryDelay);
     }
@@ -76,10 +79,12 @@ Task<> HttpServer::accept_connections() {
   }
 }
 
-Task<> HttpServer::evict_oldest_connection(Worker& worker) {
+Task<> HttpServer::evict_oldest_connections(Worker& worker) const {
   const TimePoint now = worker.loop.get_time();
-  if (!worker.connections.empty() && now - worker.connections.front().accept_time >= kMinEvictionAge) {
-    worker.connections.front().connection->shut_down_socket();
+  size_t remaining_count = std::max<size_t>(options_.max_connection_count / kEvictionDivisor, 1);
+  for (const auto& [connection, accept_time] : worker.connections) {
+    if (remaining_count-- == 0 || now - accept_time < kMinEvictionAge) break;
+    connection->shut_down_socket();
   }
   co_await worker.connection_closed.wait(now + kMinEvictionAge / 10);
 }

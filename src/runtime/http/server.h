@@ -21,7 +21,7 @@ struct HttpServerOptions {
   size_t thread_count = 1;
   // Further connections wait in the listen backlog.
   size_t max_connection_count = 16384;
-  // Instead, each further connection ends the oldest one. It needs a thread_count of 1.
+  // Instead, a further connection ends the oldest quarter. It needs a thread_count of 1.
   bool evicts_connections = false;
 };
 
@@ -51,7 +51,7 @@ class HttpServer final : private EventLoop::Watcher {
   void handle_events(uint32_t /*events*/) override { listener_ready_.notify_all(); }
   Task<> accept_connections();
   // Returns once a connection has ended, or after a short time.
-  static Task<> evict_oldest_connection(Worker& worker);
+  Task<> evict_oldest_connections(Worker& worker) const;
   Task<> serve_connection(Worker& worker, FileDescriptor socket);
 
   FileDescriptor listener_;

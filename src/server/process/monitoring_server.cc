@@ -29,6 +29,8 @@ Result<std::string> read_token(const std::string& path) {
                     path, kMinTokenBytes);
 }
 
+bool is_read_method(const HttpRequestHead& request) { return request.method == "GET" || request.method == "HEAD"; }
+
 bool has_bearer_token(const HttpRequestHead& request, std::string_view token) {
   const std::string_view header = get_field(request.headers, "authorization");
   return header.size() == kBearerScheme.size() + token.size() &&
@@ -76,17 +78,27 @@ void MonitoringServer::stop() {
 
 Task<> MonitoringServer::serve_request(const HttpRequestHead& request, HttpServerConnection& connection) {
   Promise<HttpResponse> promise;
-  executor_.post([this, request, promise]() mutable { promise.set_value(answer_request(request)); });
+  if (is_read_method(request) && request.path == "/metrics" && (token_.empty() || has_bearer_token(request, token_))) {
+    const MutexLock lock(mutex_);
+    scrapes_.push_back(promise);
+    if (scrapes_.size() == 1) executor_.post([this] { answer_scrapes(); });
+  } else {
+    executor_.post([this, request, promise]() mutable { promise.set_value(answer_request(request)); });
+  }
   co_await connection.send_response(co_await promise.get_future());
 }
 
 HttpResponse MonitoringServer::answer_request(const HttpRequestHead& request) {
-  if (request.method != "GET" && request.method != "HEAD") {
+  if (!is_read_method(request)) {
     HttpResponse response = make_text_response(405, "only GET and HEAD are allowed");
     response.headers["allow"] = "GET, HEAD";
     return response;
   }
-  if (request.path == "/metrics") return answer_metrics(request);
+  if (request.path == "/metrics") {
+    HttpResponse response = make_text_response(401, "the bearer token is missing or wrong");
+    response.headers["www-authenticate"] = "Bearer";
+    return response;
+  }
   if (request.path == "/healthz") return endpoints_.answer_health();
   if (request.path != "/readyz") return make_text_response(404, "the paths are /metrics, /healthz and /readyz");
   HttpResponse response = endpoints_.answer_readiness(request.query);
@@ -94,13 +106,13 @@ HttpResponse MonitoringServer::answer_request(const HttpRequestHead& request) {
   return response;
 }
 
-HttpResponse MonitoringServer::answer_metrics(const HttpRequestHead& request) {
-  if (!token_.empty() && !has_bearer_token(request, token_)) {
-    HttpResponse response = make_text_response(401, "the bearer token is missing or wrong");
-    response.headers["www-authenticate"] = "Bearer";
-    return response;
-  }
-  return {200, {{"content-type", std::string(kPrometheusContentType)}}, format_metrics(endpoints_.collect_metrics())};
+void MonitoringServer::answer_scrapes() {
+  MutexLock lock(mutex_);
+  std::vector<Promise<HttpResponse>> scrapes = std::exchange(scrapes_, {});
+  lock.unlock();
+  const HttpResponse response{
+      200, {{"content-type", std::string(kPrometheusContentType)}}, format_metrics(endpoints_.collect_metrics())};
+  for (Promise<HttpResponse>& scrape : scrapes) scrape.set_value(response);
 }
 
 }  // namespace fstore

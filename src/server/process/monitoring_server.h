@@ -46,13 +46,17 @@ class MonitoringServer {
 
  private:
   Task<> serve_request(const HttpRequestHead& request, HttpServerConnection& connection);
+  // Except a valid request for the metrics.
   HttpResponse answer_request(const HttpRequestHead& request);
-  HttpResponse answer_metrics(const HttpRequestHead& request);
+  // On `executor_`. All requests that have arrived since the last call share one collection.
+  void answer_scrapes();
 
   Executor& executor_;
   Endpoints& endpoints_;
   const std::string token_;
   std::atomic<TimePoint> ready_reply_time_ = kDistantPast;
+  Mutex mutex_;
+  std::vector<Promise<HttpResponse>> scrapes_ ABSL_GUARDED_BY(mutex_);
   std::optional<HttpServer> http_server_;
 };
 
