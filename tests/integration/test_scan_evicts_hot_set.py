@@ -16,7 +16,6 @@ def count_store_misses(client, table_count):
     return client.get_info()["reads_store_miss_total"] - miss_count
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="pages lose their hits when they leave the entry queue")
 @pytest.mark.parametrize("hot_table_count", [1, 10])
 def test_scan_keeps_hot_rows(cluster, hot_table_count):
     load_tables(cluster.start_primary(), TABLE_COUNT)

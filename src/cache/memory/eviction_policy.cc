@@ -147,6 +147,7 @@ void EvictionPolicy::dequeue_entry(CachedPage& entry) {
   Queue& queue = queues_[entry.queue_index_];
   queue.entries.erase(queue.entries.iterator_to(entry));
   queue.byte_count -= get_entry_charge(entry);
+  if (entry.queue_index_ == kEntryQueue) marked_entry_bytes_ -= std::min(marked_entry_bytes_, get_entry_charge(entry));
   if (queue.byte_count == 0) nonempty_queue_mask_ &= ~(uint64_t{1} << entry.queue_index_);
 }
 
@@ -163,11 +164,18 @@ void EvictionPolicy::add_used_bytes(const CachedPage& entry, size_t byte_count) 
 }
 
 void EvictionPolicy::trim_entry_queue() {
-  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(get_capacity_bytes())) {
-    CachedPage& oldest = queues_[kEntryQueue].entries.front();
-    oldest.hit_count_.store(0, std::memory_order_relaxed);
-    move_entry(oldest, kProbationQueue);
-  }
+  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(get_capacity_bytes())) start_oldest_probation();
+}
+
+bool EvictionPolicy::move_marked_entries(size_t max_count) {
+  for (size_t count = 0; count < max_count && marked_entry_bytes_ > 0; ++count) start_oldest_probation();
+  return marked_entry_bytes_ > 0;
+}
+
+void EvictionPolicy::start_oldest_probation() {
+  CachedPage& oldest = queues_[kEntryQueue].entries.front();
+  oldest.hit_count_.store(0, std::memory_order_relaxed);
+  move_entry(oldest, kProbationQueue);
 }
 
 uint8_t EvictionPolicy::choose_queue() {

@@ -18,7 +18,7 @@ namespace fstore {
 // A page with no evidence of reuse starts on probation, as in S3-FIFO (SOSP 2023). Beyond their share such pages
 // displace only each other, without advancing time. Before that a page passes an entry queue whose hits are discarded,
 // because a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the
-// hot set.
+// hot set. A page also leaves that queue by age, so that the hot set's own pages can earn their protection.
 //
 // Interior pages are not evicted while they take less than a quarter of the cache. Those above level 1 are kept
 // longest, so that a miss needs at most two sequential fetches.
@@ -69,6 +69,10 @@ class EvictionPolicy {
   // Visits the entry that is due next. There is at least one.
   Decision visit_next_entry();
   void set_capacity_bytes(size_t capacity_bytes);
+  // Moves up to `max_count` pages that were in the entry queue at the last mark_entry_queue() to probation. Returns
+  // true if more remain.
+  bool move_marked_entries(size_t max_count);
+  void mark_entry_queue() { marked_entry_bytes_ = queues_[kEntryQueue].byte_count; }
 
   // Thread-safe.
   [[nodiscard]] uint32_t get_time() const { return time_.load(std::memory_order_relaxed); }
@@ -102,12 +106,14 @@ class EvictionPolicy {
   // `byte_count` wraps around to subtract.
   void add_used_bytes(const CachedPage& entry, size_t byte_count);
   void trim_entry_queue();
+  void start_oldest_probation();
   [[nodiscard]] uint8_t choose_queue();
   [[nodiscard]] bool is_reserved(const CachedPage& entry) const;
 
   std::array<Queue, kObsoleteQueue + 1> queues_;
   uint64_t nonempty_queue_mask_ = 0;
-  size_t upper_index_bytes_ = 0;  // Of the pages above level 1.
+  size_t marked_entry_bytes_ = 0;  // At the front of the entry queue.
+  size_t upper_index_bytes_ = 0;   // Of the pages above level 1.
   std::array<std::atomic<size_t>, kEntryKindCount> kind_bytes_{};
   std::atomic<size_t> encoded_bytes_ = 0;
   // Each miss reads these.

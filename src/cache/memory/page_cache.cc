@@ -252,6 +252,13 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   }
 }
 
+void PageCache::age_new_entries() {
+  while (true) {
+    const MutexLock lock(mutex_);
+    if (!policy_.move_marked_entries(kShrinkStepCount)) return policy_.mark_entry_queue();
+  }
+}
+
 void PageCache::relocate_entries(const EntryHeap::ChunkSet& chunks) {
   if (chunks.empty()) return;
   for (size_t count = 0; count < std::min(table_.get_shard_count(), kMaxRelocatedShardCount); ++count) {

@@ -95,6 +95,8 @@ class PageCache {
   void finish_row_update();
   // Evicts down to the new capacity, which is at most the maximum.
   void set_capacity_bytes(size_t capacity_bytes);
+  // Called periodically. From now on, hits count for the pages that were fetched before the previous call.
+  void age_new_entries();
   // Copies the entries in `chunks` elsewhere. Each call continues through a bounded part of the cache.
   void relocate_entries(const EntryHeap::ChunkSet& chunks);
   // Of its plain pages. Lock-free.

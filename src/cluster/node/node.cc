@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kFirstMessageTimeout = 5s;
 constexpr Duration kReclaimInterval = 20ms;
 constexpr int kReclaimsPerCapacityAdjustment = 5;
+// A scan has passed the pages that it fetched within these 300 ms.
+constexpr uint64_t kAdjustmentsPerAging = 3;
 // The packs on their way to the disk take at most this fraction of the memory.
 constexpr size_t kFillMemoryDivisor = 16;
 
@@ -139,12 +141,13 @@ Task<> Node::record_verified_primaries() {
 Task<> Node::reclaim_memory() {
   std::optional<MemoryLimiter> limiter;
   if (environment_.heap != nullptr) limiter.emplace(cache_, *environment_.heap, options_.memory_cache_bytes);
-  while (true) {
+  for (uint64_t adjustment_count = 0;; ++adjustment_count) {
     for (int count = 0; count < kReclaimsPerCapacityAdjustment; ++count) {
       co_await sleep_for(kReclaimInterval);
       reclaimer_.collect();
     }
     if (limiter) limiter->adjust_capacity(client_memory_.get_used_bytes());
+    if (adjustment_count % kAdjustmentsPerAging == 0) cache_.age_new_entries();
   }
 }
 
