@@ -115,9 +115,24 @@ The hostile mix once took a follower to 1,043 MiB, against the bound of 1,024. S
 
 Purging each large buffer when it is freed was not tried: packs share that arena, and would be faulted in again.
 
+## Slow receivers
+
+32 connections each scanned 20 MB and received 2 MB/s. All scans grew together until their tenant's share was full of beginnings. Then one at a time exceeded the share, and
+blocked its tenant until its reply was sent. Another scan of 1,000 rows waited for up to 25 s. Each wait also had a new timeout, so some scans had no reply after 45 s.
+
+| Option | Verdict |
+| --- | --- |
+| Send a reply while it is produced | The count of elements comes first, and a later page can fail. Not possible in RESP2. |
+| Let a client take only a fraction of the free memory, as in the pools | On paper, each further large request takes a part of the rest, and 32 leave under 1%. Not built. |
+| Serve medium requests from the pools | With 32 threads a pool has 3 MiB. Not built. |
+| **A higher share for clients that hold up to 3 MiB, and waiting reads release their beginning** | Chosen. Without the second part, the beginnings of large reads would fill that share too. |
+
+A read that has released its beginning waits for twice the size, and starts again on the same snapshot. A flood of medium requests now leaves an eighth of the queue to other tenants
+instead of a quarter. All waits of a read share one timeout. In one run, the slowest other scan took 20 ms; 21 of the large scans were served, and 11 refused after 30 s.
+
 ## What remains
 
-- A client that stalls while it exceeds the limit delays the large requests of its tenant, and the very large ones of others, by 5 s. One that transfers
+- A client that stalls while it exceeds the limit delays its tenant's requests of over 3 MiB, and the very large ones of others, by 5 s. One that transfers
   1 MiB every 5 s delays them until their timeout.
 - The bound of resident memory is tested, not proven. The account does not see the gaps that a coalesced GET reads
   between pages, TLS buffers, or memory that the allocator retains. `IMPORT.COMMIT` is reserved by an estimate of eight

@@ -6,6 +6,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxTenantBytesPerFreeByte = 3;
+constexpr size_t kMaxMediumTenantBytesPerFreeByte = 7;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ class MemoryQueue::Waiter {
       WaitingTenant& tenant = queue_.find_or_create_tenant(owner.tenant);
       entry_ = tenant.waiters.emplace(rank, this);
       tenant.min_byte_count = std::min(tenant.min_byte_count, byte_count);
+      tenant.may_have_medium_waiter |= queue_.is_medium(owner.client, byte_count);
       ++queue_.waiter_count_;
     }
   }
@@ -85,7 +87,8 @@ bool MemoryQueue::try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> 
   const auto [client, tenant] = owner.value_or(MemoryOwner());
   const Holding holding = get_holding(client);
   if (owner && client != exceeding_client_ &&
-      !fits_in_share(tenant, byte_count, holding.tenant != tenant ? holding.byte_count : 0)) {
+      !fits_in_share(tenant, byte_count, holding.tenant != tenant ? holding.byte_count : 0,
+                     is_medium(client, byte_count))) {
     if (is_exceeded()) return false;
     exceeding_client_ = client;
   }
@@ -112,11 +115,14 @@ void MemoryQueue::grant_to_waiters() {
 
 void MemoryQueue::grant_to_tenant(WaitingTenant& tenant, bool visits_all_waiters) {
   size_t min_byte_count = SIZE_MAX;
+  bool has_medium_waiter = false;
   for (auto entry = tenant.waiters.begin(); entry != tenant.waiters.end();) {
-    if (!visits_all_waiters && !fits_in_share(tenant.id, tenant.min_byte_count, 0)) return;
+    if (!visits_all_waiters && !fits_in_share(tenant.id, tenant.min_byte_count, 0, tenant.may_have_medium_waiter))
+      return;
     Waiter& waiter = *entry->second;
     if (!try_grant_bytes(waiter.byte_count_, waiter.owner_)) {
       min_byte_count = std::min(min_byte_count, waiter.byte_count_);
+      has_medium_waiter = has_medium_waiter || is_medium(waiter.owner_.client, waiter.byte_count_);
       ++entry;
       continue;
     }
@@ -125,6 +131,7 @@ void MemoryQueue::grant_to_tenant(WaitingTenant& tenant, bool visits_all_waiters
     waiter.granted_.notify_all();
   }
   tenant.min_byte_count = min_byte_count;
+  tenant.may_have_medium_waiter = has_medium_waiter;
 }
 
 MemoryQueue::WaitingTenant& MemoryQueue::find_or_create_tenant(TenantId tenant) {
@@ -132,14 +139,24 @@ MemoryQueue::WaitingTenant& MemoryQueue::find_or_create_tenant(TenantId tenant) 
   return entry != waiting_tenants_.end() ? *entry : waiting_tenants_.emplace_back(tenant);
 }
 
-bool MemoryQueue::fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes) const {
+bool MemoryQueue::fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes, bool is_medium) const {
   const Holding excess = get_holding(exceeding_client_);
+  if (is_medium) {
+    const size_t tenant_bytes =
+        get_tenant_bytes(tenant) - (excess.tenant == tenant ? excess.byte_count : 0) + reassigned_bytes + byte_count;
+    return used_bytes_ - excess.byte_count + byte_count + tenant_bytes / kMaxMediumTenantBytesPerFreeByte <=
+           limit_bytes_;
+  }
   const size_t total_bytes = used_bytes_ - (excess.tenant != tenant ? excess.byte_count : 0);
   return is_within_share(get_tenant_bytes(tenant) + reassigned_bytes + byte_count, total_bytes + byte_count);
 }
 
 bool MemoryQueue::is_within_share(size_t tenant_bytes, size_t total_bytes) const {
   return total_bytes + tenant_bytes / kMaxTenantBytesPerFreeByte <= limit_bytes_;
+}
+
+bool MemoryQueue::is_medium(uint64_t client, size_t added_bytes) const {
+  return get_holding(client).byte_count + added_bytes <= get_max_medium_bytes();
 }
 
 MemoryQueue::Holding MemoryQueue::get_holding(uint64_t client) const {

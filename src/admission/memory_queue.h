@@ -21,7 +21,8 @@ struct MemoryOwner {
 };
 
 // Memory that all threads share. A tenant may hold three times what remains free, so a flood leaves memory to others.
-// Thread-safe.
+// Clients that hold only a *medium* amount may use half of that remainder, so large requests and their slow receivers
+// do not block their own tenant. Thread-safe.
 //
 // A request does not know its final size, so clients that each hold a part could wait for each other for ever. One
 // client at a time may therefore *exceed* its tenant's share and the limit. It gets all further grants at once, until
@@ -42,6 +43,7 @@ class MemoryQueue {
   void reassign_bytes(size_t byte_count, uint64_t old_client, uint64_t new_client);
 
   [[nodiscard]] size_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] size_t get_max_medium_bytes() const { return limit_bytes_ / kMediumDivisor; }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_waiters() const { return waiter_count_.load(std::memory_order_relaxed) > 0; }
   // Requests wait only while this is true.
@@ -57,6 +59,7 @@ class MemoryQueue {
     TenantId id = kNoTenant;
     Waiters waiters;
     size_t min_byte_count = SIZE_MAX;  // No waiter needs less.
+    bool may_have_medium_waiter = false;
   };
   struct Holding {
     TenantId tenant = kNoTenant;
@@ -64,15 +67,17 @@ class MemoryQueue {
   };
 
   static constexpr uint64_t kNoClient = UINT64_MAX;
+  static constexpr size_t kMediumDivisor = 32;
 
   bool try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> owner) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant_to_waiters() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant_to_tenant(WaitingTenant& tenant, bool visits_all_waiters) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   WaitingTenant& find_or_create_tenant(TenantId tenant) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether `tenant` may get `byte_count` new bytes, and `reassigned_bytes` that another tenant holds.
-  [[nodiscard]] bool fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes) const
+  [[nodiscard]] bool fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes, bool is_medium) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool is_within_share(size_t tenant_bytes, size_t total_bytes) const;
+  [[nodiscard]] bool is_medium(uint64_t client, size_t added_bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] Holding get_holding(uint64_t client) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_holding(uint64_t client, Holding holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] size_t get_tenant_bytes(TenantId tenant) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

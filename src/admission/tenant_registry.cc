@@ -33,6 +33,18 @@ void TenantRegistry::record_usage(TenantId tenant, TenantLimit limit, const Tena
   shard.get_usage(tenant, limit, rate, now).amount += static_cast<double>(amount);
 }
 
+bool TenantRegistry::try_record_usage(TenantId tenant, TenantLimit limit, const TenantSettings& settings,
+                                      uint64_t amount, TimePoint now) {
+  const uint64_t rate = settings.get_limit(limit);
+  if (rate == kUnlimited) return true;
+  Shard& shard = get_shard(tenant);
+  const MutexLock lock(shard.mutex);
+  Usage& usage = shard.get_usage(tenant, limit, rate, now);
+  if (usage.amount >= usage.rate) return false;
+  usage.amount += static_cast<double>(amount);
+  return true;
+}
+
 void TenantRegistry::Usage::advance_time(TimePoint now) {
   if (now <= time) return;  // Threads read the clock before they take the lock.
   amount = std::max(amount - rate * std::chrono::duration<double>(now - time).count(), 0.0);

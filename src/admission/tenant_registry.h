@@ -22,6 +22,9 @@ class TenantRegistry {
   // whatever its size, and delays the following ones accordingly.
   [[nodiscard]] bool is_within_rate(TenantId tenant, TenantLimit limit, const TenantSettings& settings, TimePoint now);
   void record_usage(TenantId tenant, TenantLimit limit, const TenantSettings& settings, uint64_t amount, TimePoint now);
+  // Both in one step. It records nothing if it returns false.
+  [[nodiscard]] bool try_record_usage(TenantId tenant, TenantLimit limit, const TenantSettings& settings,
+                                      uint64_t amount, TimePoint now);
 
  private:
   // A leaky bucket.

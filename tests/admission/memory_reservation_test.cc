@@ -99,6 +99,25 @@ TEST_F(MemoryReservationTest, AFloodLeavesMemoryToOtherTenants) {
   EXPECT_FALSE(other.try_grow(kQueueBytes / 4, MemoryOwner{100, 8}));
 }
 
+TEST_F(MemoryReservationTest, MediumRequestsPassTheLargeOnesOfTheirTenantAndLeaveMemoryToOthers) {
+  const size_t medium_bytes = pool->get_queue().get_max_medium_bytes();
+  std::vector<MemoryReservation> flood;
+  uint64_t client = 1;
+  while (flood.emplace_back(pool).try_grow(2 * kMiB, MemoryOwner{client, 7})) ++client;
+  const uint64_t first_medium_client = client;
+  while (flood.emplace_back(pool).try_grow(medium_bytes, MemoryOwner{client, 7})) ++client;
+  EXPECT_GE(client - first_medium_client, 3);
+  MemoryReservation other(pool);
+  EXPECT_TRUE(other.try_grow(kQueueBytes / 32 * 3, MemoryOwner{100, 8}));
+  tasks.spawn(append_when_granted(2 * kMiB, 101, get_current_time(), 7));
+  tasks.spawn(append_when_granted(medium_bytes, 102, get_current_time(), 7));
+  other.set_byte_count(0);
+  flood.pop_back();
+  flood.pop_back();
+  scheduler.run_for(10ms);
+  EXPECT_THAT(granted_clients, testing::ElementsAre(102));
+}
+
 TEST_F(MemoryReservationTest, TenantsTakeTurnsAtExceedingTheLimit) {
   MemoryReservation holder(pool);
   ASSERT_TRUE(holder.try_grow(kLimitBytes, MemoryOwner{1, 7}));

@@ -97,6 +97,9 @@ def test_write_that_is_refused_for_memory_aborts_its_transaction(cluster, value_
     small_write = ["ROW.PUT", "files", "small", 1]
     # These rows need over 256 KiB as mutations, even if the request itself needs no grant.
     large_write = ["ROW.PUT", "files", "large", bytes(value_bytes), *["key", ""] * 1500]
+    # Further open transactions take the memory that remains for requests of this size.
+    while primary.connect().call_pipelined([["MULTI"], small_write, large_write])[-1] == "QUEUED":
+        pass
     replies = primary.connect().call_pipelined([["MULTI"], small_write, large_write, small_write, ["EXEC"]])
     assert replies[:2] + replies[3:4] == ["OK", "QUEUED", "QUEUED"]
     assert [get_error_code(reply) for reply in replies[2::2]] == ["UNAVAILABLE", "EXECABORT"]

@@ -186,7 +186,6 @@ def test_diagnostic_commands_stay_within_a_users_rights(secure):
     wait_until(lambda: list_users(admin) == [b"admin"], "the killed connections are closed")
 
 
-@pytest.mark.xfail(reason="a read is charged when its reply is complete", strict=False)
 def test_only_one_concurrent_scan_passes_read_bytes(cluster, tmp_path):
     tenants_path = tmp_path / "tenants"
     tenants_path.write_text("trial read-bytes=100KiB\n")
@@ -199,3 +198,31 @@ def test_only_one_concurrent_scan_passes_read_bytes(cluster, tmp_path):
     for reader in readers:
         reader.send("ROW.SCAN", "trial:t", "LIMIT", 4000, "AFTER", 0)
     assert sum(isinstance(reader.receive(), list) for reader in readers) == 1
+
+
+def start_limited_primary(cluster, tmp_path, limits):
+    (tmp_path / "tenants").write_text(limits)
+    client = cluster.start_primary(tenants_file=tmp_path / "tenants").connect()
+    client.write("TABLE.CREATE", "free:t", "trial:t", "other:t")
+    client.write("ROW.PUT", "trial:t", "small", "x", "large", bytes(200_000))
+    client.write("ROW.PUT", "free:t", "large", bytes(200_000))
+    return client
+
+
+def test_multi_get_counts_as_a_read_of_every_tenant(cluster, tmp_path):
+    client = start_limited_primary(cluster, tmp_path, "trial reads=1\n")
+    start_time = time.monotonic()
+    replies = client.call_pipelined([["ROW.MGET", 3, "free:t", "a", "other:t", "a", "trial:t", "small"]] * 200)
+    refusals = [reply.text for reply in replies if get_error_code(reply)]
+    assert 1 <= len(replies) - len(refusals) <= 2 + time.monotonic() - start_time
+    assert set(refusals) == {'UNAVAILABLE tenant "trial" has reached its limit reads=1 per second'}
+    assert client.read("ROW.MGET", 2, "free:t", "a", "other:t", "a").result == [None, None]
+
+
+def test_multi_get_charges_each_tenant_for_its_own_bytes(cluster, tmp_path):
+    client = start_limited_primary(cluster, tmp_path, "trial read-bytes=1KiB\nother read-bytes=1KiB\n")
+    for _ in range(3):
+        client.read("ROW.MGET", 2, "trial:t", "small", "free:t", "large")
+    client.read("ROW.MGET", 2, "other:t", "a", "trial:t", "large")
+    assert 'tenant "trial"' in client.call("ROW.MGET", 2, "free:t", "a", "trial:t", "small").text
+    assert client.read("ROW.GET", "other:t", "a").result is None

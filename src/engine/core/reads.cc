@@ -172,10 +172,12 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
 
   std::optional<std::string_view> last_key;
   const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
-  if (progress == Progress::kMissingPages) {
+  const bool releases_pages =
+      progress == Progress::kMissingPages && last_key && scanned_bytes_ - released_bytes_ >= kMinReleasedBytes;
+  if (progress == Progress::kMissingPages && !releases_pages) {
     TreeCursor::request_pages({tree_cursors.data(), tree_cursors.size()},
                               {remaining_row_count_, visited_bytes_ / std::max<size_t>(visited_row_count_, 1),
-                               skipped_bytes_, needs_values_});
+                               skipped_bytes_, needs_values_, read_ahead_bytes_});
     if (released_bytes_ == 0 && !loader.has_pinned_pages()) {
       std::ranges::for_each(tree_cursors, &TreeCursor::pin_decoded_pages);
     }
@@ -186,11 +188,11 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
   } else {
     range_.upper = *last_key;
   }
-  if (progress == Progress::kMissingPages && scanned_bytes_ - released_bytes_ >= kMinReleasedBytes) {
-    released_bytes_ = scanned_bytes_;
-    loader.release_pages();
-  }
-  return progress;
+  if (!releases_pages) return progress;
+  released_bytes_ = scanned_bytes_;
+  loader.release_pages();
+  // The pages that the other trees were in the middle of may be missing now, and belong in the same round.
+  return run_slice(snapshot, trees, loader, budget_bytes, visit);
 }
 
 TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,

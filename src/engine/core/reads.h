@@ -65,6 +65,8 @@ class TableScan {
   // The same, for a caller that has the table's `trees` in `snapshot`.
   Progress run_slice(const Snapshot& snapshot, const TableTrees& trees, PageLoader& loader, size_t budget_bytes,
                      RowVisitor visit);
+  // See ScanStatistics.
+  void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
   [[nodiscard]] size_t get_skipped_bytes() const { return skipped_bytes_; }
 
  private:
@@ -79,6 +81,7 @@ class TableScan {
   Direction direction_;
   bool needs_values_;
   size_t remaining_row_count_;
+  size_t read_ahead_bytes_ = 0;
   size_t scanned_bytes_ = 0;
   size_t released_bytes_ = 0;  // scanned_bytes_ at the last release of the pins.
   size_t visited_row_count_ = 0;

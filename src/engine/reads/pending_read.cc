@@ -14,6 +14,10 @@ constexpr size_t kFetchWorkBytes = 16 * kKiB;
 constexpr size_t kPageWorkBytes = 4 * kKiB;  // Besides its size.
 // A fetched page is in memory twice: first as the response and the page, and then as the page and the result.
 constexpr size_t kFetchedCopyCount = 2;
+// With a round trip of 30 ms, the store then delivers about as much as one thread can scan.
+constexpr size_t kMaxReadAheadBytes = 8 * kMiB;
+// The pages of one round, and their copies, take a small part of the free client memory and of the cache.
+constexpr size_t kReadAheadDivisor = 8;
 
 }  // namespace
 
@@ -130,6 +134,7 @@ PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
   if (has_fetched_ && request_.has_array_result() && result_.get_byte_count() == 0) {
     result_.reserve_bytes(get_retained_bytes());
   }
+  execution_->set_read_ahead_bytes(owner ? get_read_ahead_bytes() : 0);
   const auto add_part = [this](auto... part) { result_.add_element_part(part...); };
   const ReadExecution::PartVisitor visit_part(add_part);
   progress_ =
@@ -140,6 +145,13 @@ PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
     outcome_ = make_read_outcome(**pin_, *execution_, progress_);
   }
   return progress_;
+}
+
+size_t PendingRead::get_read_ahead_bytes() const {
+  const MemoryQueue& queue = service_.memory->get_queue();
+  const size_t free_bytes = queue.get_limit_bytes() - std::min(queue.get_limit_bytes(), queue.get_used_bytes());
+  return std::min(kMaxReadAheadBytes,
+                  std::min(free_bytes, service_.fetcher.get_cache().get_capacity_bytes()) / kReadAheadDivisor);
 }
 
 size_t PendingRead::allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner) {
@@ -156,6 +168,7 @@ size_t PendingRead::allocate_result(size_t result_bytes, std::optional<MemoryOwn
 bool PendingRead::try_reserve_memory(std::optional<MemoryOwner> owner) {
   if (progress_ == Progress::kMissingPages) {
     required_bytes_ = get_retained_bytes() + result_.get_byte_count() + kFetchedCopyCount * loader_.get_missing_bytes();
+    required_bytes_ = std::max(required_bytes_, restart_bytes_);
     // An abandoned fetch may still need more.
     if (required_bytes_ < memory_->get_byte_count() && memory_.use_count() == 1)
       memory_->set_byte_count(required_bytes_);
@@ -168,6 +181,16 @@ bool PendingRead::try_reserve_memory(std::optional<MemoryOwner> owner) {
 }
 
 Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
+  // The beginnings of many large reads would otherwise occupy the memory that is set aside for medium ones.
+  if (result_.get_byte_count() > 0 && memory_.use_count() == 1 &&
+      memory_->get_byte_count() <= service_.memory->get_queue().get_max_medium_bytes()) {
+    record_rare_branch("read restarted to release its memory");
+    const ReadSection section(service_.reader);
+    start_execution({get_snapshot()});
+    loader_.release_pages();
+    memory_->set_byte_count(0);
+    restart_bytes_ = required_bytes_ *= 2;  // This bounds the repeated work.
+  }
   return memory_->wait_to_grow(required_bytes_, owner, request_.arrival_time, deadline);
 }
 

@@ -74,9 +74,10 @@ class PendingRead final : private FetchObserver {
   // The rest requires !is_prefetching().
   // Runs one slice, unless the execution has ended or has pages to fetch.
   Progress advance(std::optional<MemoryOwner> owner);
-  // After kMissingPages and kResultFull. The latter follows a failure of the former.
+  // After kMissingPages and kResultFull. The latter follows a failure of the former, and may restart the execution.
   [[nodiscard]] bool try_reserve_memory(std::optional<MemoryOwner> owner);
   Task<bool> wait_for_memory(MemoryOwner owner, TimePoint deadline);
+  [[nodiscard]] bool has_missing_pages() const { return loader_.has_missing_pages(); }
   // After kMissingPages, once the memory is reserved.
   Task<Status> fetch_pages(TimePoint deadline);
   // True if a resource has refused a fetch of the prefetch.
@@ -115,6 +116,7 @@ class PendingRead final : private FetchObserver {
   Task<> run_prefetch();
   // Reserves memory for a result of at least `result_bytes`, and returns the size that fits.
   size_t allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner);
+  [[nodiscard]] size_t get_read_ahead_bytes() const;
   void update_prefetch_share();
   void observe_tier(PageTier tier) override;
 
@@ -125,6 +127,7 @@ class PendingRead final : private FetchObserver {
   // Shared with the fetches, which can outlive the read.
   std::shared_ptr<MemoryReservation> memory_;
   size_t required_bytes_ = 0;  // What the reservation must grow to.
+  size_t restart_bytes_ = 0;   // What it has waited for after its last restart.
   SharedSnapshotPin pin_;
   PageLoader loader_;
   std::optional<ReadExecution> execution_;

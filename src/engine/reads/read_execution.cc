@@ -14,6 +14,9 @@ constexpr size_t kLookupCostBytes = kKiB;
 constexpr size_t kSeekCostBytes = 4 * kKiB;
 constexpr size_t kNamesPerSlice = 512;
 constexpr size_t kMaxFetchBytes = 8 * kMiB;
+// With one more slice, this stays within a node's initial limit on store requests.
+constexpr size_t kMaxPostponedPageCount = 384;
+constexpr size_t kMaxProbedRowCount = 4096;
 
 }  // namespace
 
@@ -37,15 +40,15 @@ void ReadExecution::continue_lookup(TableId table) {
 ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate,
                                                 const PartVisitor* visit_part) {
   const size_t row_count = request_->rows.size() / 2;
-  if (element_count_ >= probed_row_count_) {
+  bool is_missing_page = !postponed_pages_.empty();
+  if (element_count_ >= probed_row_count_ && !is_missing_page) {
     release_visited_pages();
     probed_rows_.clear();
   }
   // After a miss the remaining rows of the slice are only probed, so that all their pages are fetched together.
   // A slice after a fetch ends where the probing did, which bounds the pinned pages.
   size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
-  bool is_missing_page = false;
-  size_t index = element_count_;
+  size_t index = is_missing_page ? next_probe_index_ : element_count_;
   while (index < end_index && slice_bytes_ < kSliceBytes) {
     RowBatch batch;
     const size_t batch_end = std::min(end_index, index + batch_size_);
@@ -85,9 +88,26 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
     loader_->forget_missing_pages();  // Of rows that the slice has not reached.
     return index == row_count ? Progress::kFinished : Progress::kBudgetExhausted;
   }
+  if (index < end_index && try_postpone_fetch(index)) return Progress::kBudgetExhausted;
+  for (const PageReference& reference : std::exchange(postponed_pages_, {})) loader_->note_missing_page(reference);
   probed_row_count_ = std::max(probed_row_count_, index);
   if (loader_->get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
   return Progress::kMissingPages;
+}
+
+bool ReadExecution::try_postpone_fetch(size_t next_index) {
+  const std::span<const PageReference> pages = loader_->get_missing_pages();
+  size_t byte_count = loader_->get_missing_bytes();
+  for (const PageReference& reference : postponed_pages_) byte_count += reference.get_plain_length();
+  if (byte_count >= read_ahead_bytes_ || postponed_pages_.size() + pages.size() > kMaxPostponedPageCount ||
+      next_index - element_count_ >= kMaxProbedRowCount ||
+      (postponed_pages_.empty() && !loader_->needs_store(pages.front()))) {
+    return false;
+  }
+  postponed_pages_.insert(postponed_pages_.end(), pages.begin(), pages.end());
+  loader_->forget_missing_pages();
+  next_probe_index_ = next_index;
+  return true;
 }
 
 ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch) {
@@ -113,6 +133,7 @@ ReadExecution::Progress ReadExecution::visit_value(std::optional<std::string_vie
   } else if (!visit_next_part(bytes, *visit_part)) {
     return Progress::kBudgetExhausted;
   }
+  if (!request_->value_sizes.empty()) request_->value_sizes[element_count_] = static_cast<uint32_t>(bytes.size());
   ++element_count_;
   return Progress::kFinished;
 }
@@ -140,6 +161,7 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
     return Progress::kNoTable;
   }
   if (!scan_) scan_.emplace(table.id, request_->get_key_range(), request_->direction, request_->limit, needs_values);
+  scan_->set_read_ahead_bytes(read_ahead_bytes_);
   std::optional<std::string> refused_key;
   const auto progress = scan_->run_slice(snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key, auto value) {
     if (refused_key) return;

@@ -37,6 +37,8 @@ class ReadExecution {
   // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice. After
   // kResultFull, `allocate` has refused the next element, which the next slice starts with.
   Progress run_slice(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part = nullptr);
+  // Lets a long read request about this much in one round, if its pages are only in the store.
+  void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
   // Replaces the first slice of a get in `table`. The loader has the pages that a lookup of its row has missed.
   void continue_lookup(TableId table);
   // Of the values that it keeps for the next slice, which only saves time.
@@ -57,6 +59,8 @@ class ReadExecution {
   using KnownRows = boost::container::static_vector<std::optional<ValueLookup>, kMaxBatchSize>;
 
   Progress get_rows(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part);
+  // Returns true if the next slice is to probe from `next_index` on, before the missing pages are fetched.
+  bool try_postpone_fetch(size_t next_index);
   // Returns one element for each row. Those that an earlier slice has not probed are empty, and in `batch` instead.
   KnownRows look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch);
   // Returns kFinished once it has visited all of `value`.
@@ -83,6 +87,10 @@ class ReadExecution {
   size_t probed_row_count_ = 0;    // The rows for which pages were requested; the pins are kept until they are visited.
   size_t released_row_count_ = 0;  // The rows that were visited when the pins were last released.
   ProbedRows probed_rows_;
+  size_t read_ahead_bytes_ = 0;
+  // Those that earlier slices of this round have missed, before `next_probe_index_`.
+  std::vector<PageReference> postponed_pages_;
+  size_t next_probe_index_ = 0;
   std::string_view missing_table_;
   std::optional<TableScan> scan_;
   std::optional<KeyRange> remaining_names_;

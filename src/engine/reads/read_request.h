@@ -41,6 +41,7 @@ struct ReadRequest {
   ReadOptions options;
   std::optional<Position> snapshot_position;  // Of the snapshot that the client expects its connection to have.
   std::span<const std::string_view> rows;     // kGet and kMultiGet: table, key, table, key, ...
+  std::span<uint32_t> value_sizes;            // Unless it is empty, the read stores the size of each row's value in it.
   std::string_view table;                     // kScan.
   // kScan and kListTables:
   std::string_view from;

@@ -7,6 +7,7 @@
 #include "admission/turn_scheduler.h"
 #include "engine/core/engine.h"
 #include "engine/core/table_cache.h"
+#include "engine/reads/snapshot_budget.h"
 #include "runtime/metrics/counter.h"
 #include "runtime/metrics/duration_histogram.h"
 
@@ -35,6 +36,7 @@ struct ReadEnvironment {
   PageFetcher& fetcher;
   Reclaimer& reclaimer;
   std::shared_ptr<MemoryPool> memory;
+  SnapshotBudget& snapshots;
   ReadCounters& counters;
   ReadTimeouts timeouts;
   // Asks for a snapshot whose freshness bounds have at least the given time.

@@ -188,15 +188,16 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
     if (progress == Progress::kBudgetExhausted) continue;
 
     if (!read.try_reserve_memory(owner)) {
+      const TimePoint wait_time =
+          failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time()) - read.get_waits().memory;
       const WaitTimer timer(service_.executor, read.get_waits().memory);
-      const TimePoint wait_time = failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time());
       if (!co_await read.wait_for_memory(owner, wait_time + kMemoryTimeout)) {
         failed_memory_wait_ = {wait_time, service_.executor.get_time()};
         co_return make_refusal(Refusal::kUnavailable, kMemoryTimeoutReason);
       }
       start_time = get_fetch_start_time(read);
     }
-    if (progress == Progress::kResultFull) continue;
+    if (!read.has_missing_pages()) continue;
 
     const WaitTimer timer(service_.executor, read.get_waits().pages);
     const auto flag_reset = set_flag(is_waiting_for_pages_);
@@ -211,6 +212,7 @@ void ReadSession::end_snapshot() {
   expiry_task_.cancel_all();
   pinned_snapshot_.reset();
   snapshot_deadline_ = kNoDeadline;
+  is_snapshot_over_budget_ = false;
 }
 
 // A bound of the newest snapshot also holds for an older one that has reached the bound's position.
@@ -251,6 +253,12 @@ bool ReadSession::is_refusal_transient(Refusal refusal) const {
 
 std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& request, const Snapshot* snapshot) const {
   if (refusal == Refusal::kLoading) return "the node is recovering";
+  if (refusal == Refusal::kExpired && is_snapshot_over_budget_) {
+    return fmt::format(
+        "the snapshot was the oldest when the node's snapshots exceeded their memory budget of {} MiB; send "
+        "SNAPSHOT.END",
+        service_.snapshots.get_limit_bytes() / kMiB);
+  }
   if (refusal == Refusal::kExpired) {
     return fmt::format("the snapshot passed its timeout of {} ms; send SNAPSHOT.END",
                        to_milliseconds(service_.timeouts.snapshot_timeout));
@@ -286,11 +294,13 @@ void ReadSession::record_served_read(const ReadRequest& request, const Snapshot&
   if (request.type != ReadRequest::Type::kBeginSnapshot) return;
   pinned_snapshot_.emplace(snapshot, service_.reclaimer);
   snapshot_deadline_ = service_.executor.get_time() + service_.timeouts.snapshot_timeout;
-  expiry_task_.spawn(release_snapshot_at_deadline());
+  expiry_task_.spawn(release_snapshot_at_expiry(service_.snapshots.add_snapshot(snapshot)));
 }
 
-Task<> ReadSession::release_snapshot_at_deadline() {
-  co_await sleep_until(snapshot_deadline_);
+Task<> ReadSession::release_snapshot_at_expiry(std::shared_ptr<Signal> expiry) {
+  co_await expiry->wait_for_change(0, snapshot_deadline_);
+  is_snapshot_over_budget_ = expiry->get_generation() != 0;
+  snapshot_deadline_ = std::min(snapshot_deadline_, service_.executor.get_time());
   pinned_snapshot_.reset();
 }
 

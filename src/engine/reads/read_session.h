@@ -99,12 +99,13 @@ class ReadSession {
   Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner, TimePoint start_time);
   [[nodiscard]] TimePoint get_fetch_start_time(const PendingRead& read) const;
   void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
-  Task<> release_snapshot_at_deadline();
+  Task<> release_snapshot_at_expiry(std::shared_ptr<Signal> expiry);
 
   ReadService& service_;
   Position last_position_ = 0;
   TimePoint snapshot_deadline_ = kNoDeadline;
   bool has_served_read_ = false;
+  bool is_snapshot_over_budget_ = false;
   bool is_waiting_for_pages_ = false;
   bool is_wait_long_ = false;
   bool is_wait_shortened_ = false;

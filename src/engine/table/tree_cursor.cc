@@ -14,6 +14,17 @@ constexpr size_t kMaxReadAheadBytes = kMiB;
 constexpr size_t kSkippedBytesFactor = 4;
 // Rows vary in size, so this fraction is added to their count.
 constexpr size_t kRowMarginDivisor = 4;
+// A scan that needs more usually continues below the next parent.
+constexpr size_t kMinLongScanBytes = 512 * kKiB;
+
+// An entry of about 64 bytes stands for a leaf of about 8 KiB.
+size_t estimate_leaf_bytes(const Subtree& subtree) {
+  constexpr size_t kBytesPerEntryByte = 128;
+  constexpr size_t kMaxLevel = 2;  // Such a subtree exceeds any window.
+  size_t byte_count = subtree.page.get_plain_length();
+  for (size_t level = 0; level < std::min<size_t>(subtree.level, kMaxLevel); ++level) byte_count *= kBytesPerEntryByte;
+  return byte_count;
+}
 
 }  // namespace
 
@@ -168,6 +179,7 @@ void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanSt
     is_missing_interior_page = is_missing_interior_page || missing.level > 0;
     cursor.loader_.note_missing_page(missing.page);
   }
+  if (try_request_windows(cursors, scan)) return;
   // Another round follows in any case, and can estimate better.
   if (is_missing_interior_page) return;
   // No tree is needed beyond the key at which another one has enough rows.
@@ -232,6 +244,67 @@ void TreeCursor::request_leaves(EndKey nearest_end, EndKey furthest_end, bool ne
     if (loader_.peek_entry(child.page.key) != nullptr) continue;
     loader_.note_missing_page(child.page);
     last_missing = child.page;
+  }
+}
+
+bool TreeCursor::try_request_windows(std::span<const TreeCursor> cursors, const ScanStatistics& scan) {
+  if (scan.read_ahead_bytes == 0) return false;
+  const size_t mean_row_bytes = std::max<size_t>(cursors.back().tree_.get_mean_row_bytes(), scan.mean_row_bytes);
+  const size_t max_bytes = std::max(scan.read_ahead_bytes, kMaxReadAheadBytes);
+  const size_t expected_bytes = std::min(scan.remaining_row_count - 1, max_bytes) * mean_row_bytes;
+  if (expected_bytes < kMinLongScanBytes) return false;
+  // The oldest tree is the largest, and no other is needed beyond its window.
+  EndKey end_key = cursors.front().get_range_end();
+  for (auto cursor = cursors.rbegin(); cursor != cursors.rend(); ++cursor) {
+    end_key = cursor->request_window(std::min(expected_bytes, max_bytes), end_key, scan.needs_values);
+  }
+  return true;
+}
+
+TreeCursor::EndKey TreeCursor::request_window(size_t max_bytes, EndKey end_key, bool needs_values) const {
+  if (state_ == State::kAtEnd) return end_key;
+  // Otherwise the page that another tree is missing may hide a large row.
+  Window window{max_bytes, end_key, state_ == State::kMissingPage && needs_values};
+  if (state_ == State::kMissingPage && get_current_child().level > 0)
+    window.byte_count = estimate_leaf_bytes(get_current_child());
+  for (auto frame = path_.rbegin(); frame != path_.rend(); ++frame) {
+    const bool includes_current_child = state_ == State::kAtKey && frame == path_.rbegin();
+    if (!frame->page.is_leaf() &&
+        !request_children(frame->page, frame->index + (includes_current_child ? 0 : step_), window))
+      break;
+  }
+  return window.leaf_end_key ? window.leaf_end_key : end_key;
+}
+
+bool TreeCursor::request_children(PageView parent, size_t first_index, Window& window) const {
+  for (size_t index = first_index; index < parent.get_entry_count(); index += step_) {
+    if (window.byte_count >= 2 * window.max_bytes || is_child_past_end(parent, index, window.end_key)) return false;
+    const Subtree child = get_child_subtree(parent, index);
+    if (child.level == 0) {
+      request_leaf(child, parent.get_key(index), window);
+    } else if (const PageView page = loader_.find_page(child.page); page) {
+      if (!request_children(page, is_forward_ ? 0 : page.get_entry_count() - 1, window)) return false;
+    } else {
+      if (!window.leaf_end_key && window.byte_count + estimate_leaf_bytes(child) > window.max_bytes)
+        window.leaf_end_key = parent.get_key(index);
+      window.byte_count += estimate_leaf_bytes(child);
+    }
+  }
+  return true;
+}
+
+void TreeCursor::request_leaf(const Subtree& leaf, std::string_view first_key, Window& window) const {
+  window.byte_count += leaf.page.get_plain_length();
+  if (window.leaf_end_key) return;
+  const bool is_missing =
+      (window.includes_large_leaves || !leaf.is_large_leaf()) && loader_.peek_entry(leaf.page.key) == nullptr;
+  // The reader's own thread decodes the pages from a disk, so a larger round would only delay its other clients.
+  if (is_missing && window.byte_count > kMaxReadAheadBytes && !loader_.needs_store(leaf.page))
+    window.max_bytes = window.byte_count - 1;
+  if (window.byte_count > window.max_bytes) {
+    window.leaf_end_key = first_key;
+  } else if (is_missing) {
+    loader_.note_missing_page(leaf.page);
   }
 }
 

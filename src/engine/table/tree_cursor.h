@@ -16,6 +16,7 @@ struct ScanStatistics {
   size_t mean_row_bytes = 0;       // Of the rows that it has returned.
   size_t skipped_bytes = 0;        // Of deletions and the rows that they hide.
   bool needs_values = true;
+  size_t read_ahead_bytes = 0;  // For each tree, if the scan is long and its leaves are only in the store.
 };
 
 // Walks the pages of a tree that are in memory. A parent has the first key of each leaf, so the cursor can be at that
@@ -30,7 +31,8 @@ class TreeCursor final : public RowCursor {
   bool load_row(bool needs_value) override;
 
   // Notes in the loader the pages that the cursors of one scan are missing, and the leaves that the scan is likely to
-  // reach, so that one round of fetches finishes it. That is at most about 1 MiB of further leaves for each tree.
+  // reach, so that one round of fetches finishes it. That is at most about 1 MiB of further leaves for each tree,
+  // unless `scan` allows more.
   static void request_pages(std::span<const TreeCursor> cursors, const ScanStatistics& scan);
   // Pins the pages that it has decoded and is still in, for the cursor that continues the scan after a fetch.
   void pin_decoded_pages() const;
@@ -45,6 +47,16 @@ class TreeCursor final : public RowCursor {
   using EndKey = std::optional<std::string_view>;
   // Where a scan starts within a missing leaf is unknown, and so is where it ends.
   enum class Estimate : uint8_t { kNearest, kFurthest };
+
+  // The leaves that one round of a long scan covers in one tree. Interior pages are requested twice as far, so that the
+  // next round knows its leaves.
+  struct Window {
+    size_t max_bytes;
+    EndKey end_key;
+    bool includes_large_leaves;
+    size_t byte_count = 0;  // Of the leaves that have been passed.
+    EndKey leaf_end_key{};  // Set once they have reached `max_bytes`.
+  };
 
   [[nodiscard]] Subtree get_current_child() const {
     return path_.empty() ? tree_.root : get_child_subtree(path_.back().page, path_.back().index);
@@ -65,6 +77,13 @@ class TreeCursor final : public RowCursor {
   // The end of the leaves with which this tree alone would finish the scan, if that is within their parent.
   [[nodiscard]] EndKey estimate_scan_end(const ScanStatistics& scan, Estimate estimate) const;
   void request_leaves(EndKey nearest_end, EndKey furthest_end, bool needs_values) const;
+  // Returns false, and does nothing, if the scan is short.
+  static bool try_request_windows(std::span<const TreeCursor> cursors, const ScanStatistics& scan);
+  // Returns the key at which the window ends.
+  [[nodiscard]] EndKey request_window(size_t max_bytes, EndKey end_key, bool needs_values) const;
+  // From the child `first_index` on. Returns false at the end of `window`.
+  bool request_children(PageView parent, size_t first_index, Window& window) const;
+  void request_leaf(const Subtree& leaf, std::string_view first_key, Window& window) const;
 
   const Tree& tree_;
   const KeyRange& range_;

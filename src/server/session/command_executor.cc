@@ -100,7 +100,7 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
     co_return std::nullopt;
   }
   const ReadRequest& request = deferred.request.read;
-  auto& [elements, pending] = *deferred.read;
+  PendingRead& pending = deferred.read->pending;
   const ReadOutcome outcome =
       co_await reader_.get_session().complete_read(pending, get_memory_owner(pending.get_context().tenant));
   // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
@@ -109,7 +109,7 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
     co_return std::nullopt;
   }
   const size_t previous_bytes = replies_.get_byte_count();
-  reader_.append_reply(outcome, pending, elements);
+  reader_.finish_read(outcome, deferred);
   worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - request.arrival_time);
   co_return replies_.get_byte_count() - previous_bytes;
 }

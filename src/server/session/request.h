@@ -42,6 +42,10 @@ struct Request {
   Status status;  // Why `command` is null, or why the arguments of a read are invalid.
   bool closes_connection = false;
   Verdict verdict = Verdict::kUnchecked;
+  bool are_bytes_charged = false;  // To the limit `read-bytes`.
+  uint32_t limited_row_index = 0;  // Of the tenant whose limit has refused a multi-get.
+  // Owns `read.value_sizes`. Null unless limits apply and the read names several tenants.
+  std::shared_ptr<std::vector<uint32_t>> value_sizes;
   size_t byte_count = 0;  // In the input.
   ReadRequest read;       // Its arrival time is set for every request.
 };

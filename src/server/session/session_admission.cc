@@ -1,5 +1,7 @@
 #include "server/session/session_admission.h"
 
+#include "server/session/read_limits.h"
+
 namespace fstore {
 namespace {
 
@@ -70,13 +72,7 @@ void SessionAdmission::note_tenant(const Request* request, const Permissions& pe
 
 bool SessionAdmission::check_tenant_bytes(Request& request, TimePoint now) {
   if (request.verdict == Verdict::kUnchecked || request.is_refused() || !request.read.reads_rows()) return true;
-  const TenantId tenant = get_tenant(request);
-  if (worker_.tenants.get_registry().is_within_rate(tenant, TenantLimit::kReadBytes,
-                                                    worker_.tenants.get_settings(tenant), now)) {
-    return true;
-  }
-  request.verdict = Verdict::kOverByteLimit;
-  return false;
+  return check_read_bytes(worker_.tenants, request, now);
 }
 
 void SessionAdmission::check_tenant(Request& request, const Permissions& permissions, Turn& turn) {
@@ -100,16 +96,7 @@ void SessionAdmission::check_tenant(Request& request, const Permissions& permiss
     }
     if (request.verdict == Verdict::kShed) return;
   }
-  if (!request.read.reads_rows()) return;
-  const TenantSettings settings = worker_.tenants.get_settings(tenant);
-  TenantRegistry& registry = worker_.tenants.get_registry();
-  if (!registry.is_within_rate(tenant, TenantLimit::kReads, settings, now)) {
-    request.verdict = Verdict::kOverReadLimit;
-  } else if (!registry.is_within_rate(tenant, TenantLimit::kReadBytes, settings, now)) {
-    request.verdict = Verdict::kOverByteLimit;
-  } else {
-    registry.record_usage(tenant, TenantLimit::kReads, settings, 1, now);
-  }
+  if (request.read.reads_rows()) check_read_limits(worker_.tenants, request, permissions, now);
 }
 
 RequestContext SessionAdmission::make_context(const Request& request) {
@@ -122,11 +109,10 @@ RequestContext SessionAdmission::make_context(const Request& request) {
 
 void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn) {
   if (request.verdict != Verdict::kAdmitted && request.verdict != Verdict::kSheddable) return;
-  const TimePoint now = turn.start_time;
+  charge_read_bytes(worker_.tenants, request, reply_bytes, turn.start_time);
+  if (request.verdict != Verdict::kSheddable) return;
   const TenantId tenant = get_tenant(request);
-  const TenantSettings settings = worker_.tenants.get_settings(tenant);
-  worker_.tenants.get_registry().record_usage(tenant, TenantLimit::kReadBytes, settings, reply_bytes, now);
-  if (request.verdict == Verdict::kSheddable) worker_.reads.shedder.record_work(tenant, settings.weight, work_bytes);
+  worker_.reads.shedder.record_work(tenant, worker_.tenants.get_settings(tenant).weight, work_bytes);
 }
 
 bool SessionAdmission::is_congested(const Request& request, TenantId tenant, const Turn& turn) const {

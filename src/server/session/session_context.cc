@@ -11,6 +11,7 @@ SessionWorker::SessionWorker(SessionContext& session_context, Executor& worker_e
              .fetcher = context.node.get_page_fetcher(),
              .reclaimer = context.node.get_reclaimer(),
              .memory = context.node.get_client_memory().create_reader_pool(),
+             .snapshots = context.snapshots,
              .counters = counters,
              .timeouts = {context.options.snapshot_timeout, context.options.page_fetch_timeout},
              .request_freshness = [&node = context.node](TimePoint time) { node.request_freshness(time); }}),

@@ -33,6 +33,7 @@ struct SessionContext : ServerState {
   std::atomic<ClientId> next_client_id = 1;
   ClientRegistry clients;
   SlowLog slow_log;
+  SnapshotBudget snapshots{info.memory_limit_bytes};
 };
 
 // Shared by the sessions of one executor. All workers of a context are constructed before its first session, and a

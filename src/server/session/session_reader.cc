@@ -1,5 +1,7 @@
 #include "server/session/session_reader.h"
 
+#include "server/session/read_limits.h"
+
 namespace fstore {
 namespace {
 
@@ -8,6 +10,8 @@ using Progress = ReadExecution::Progress;
 
 // A larger result is reserved before it is written.
 constexpr size_t kMaxUnreservedResultBytes = 256 * kKiB;
+// Roughly what write_reply_prefix() writes.
+constexpr size_t kReplyPrefixBytes = 24;
 
 // Everything before the elements of the result, except an array header.
 void write_reply_prefix(const ReadRequest& request, Position position, uint64_t checkpoint_id, ReplyWriter writer) {
@@ -83,6 +87,18 @@ void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup
       .pending.start_prefetch(lookup, prefetch_share_);
 }
 
+void SessionReader::finish_read(const ReadOutcome& outcome, DeferredRequest& deferred) {
+  auto& [elements, pending] = *deferred.read;
+  Request& request = deferred.request;
+  if (outcome.kind == Kind::kServed && request.verdict != Verdict::kUnchecked && request.read.reads_rows() &&
+      !try_charge_read_bytes(worker_.tenants, request, kReplyPrefixBytes + pending.get_result_bytes(),
+                             worker_.executor.get_time())) {
+    replies_.borrow_spare_buffer();
+    return refuse_unstarted_read(request);
+  }
+  append_reply(outcome, pending, elements);
+}
+
 void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements) {
   replies_.borrow_spare_buffer();
   ReplyWriter writer(replies_.get_tail(), protocol_);
@@ -106,7 +122,8 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
 
 void SessionReader::refuse_unstarted_read(const Request& request) {
   if (request.verdict < Verdict::kOverReadLimit) return shed_read(request.read);
-  const std::string_view tenant = worker_.tenants.get_tenant_name(request.get_table());
+  const std::string_view tenant = worker_.tenants.get_tenant_name(
+      request.read.rows.empty() ? request.read.table : request.read.rows[2 * size_t{request.limited_row_index}]);
   const TenantLimit limit = request.verdict == Verdict::kOverReadLimit ? TenantLimit::kReads : TenantLimit::kReadBytes;
   refuse_read(Refusal::kUnavailable,
               describe_exceeded_limit(tenant, limit, worker_.tenants.get_settings(get_tenant_id(tenant))));

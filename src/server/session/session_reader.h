@@ -39,7 +39,7 @@ class SessionReader {
   }
 
   // Called without a suspension after ReadSession::complete_read().
-  void append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements);
+  void finish_read(const ReadOutcome& outcome, DeferredRequest& deferred);
   // Only a user with Right::kMonitor sees `store_error`, which names the endpoint, the bucket and objects.
   void refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error = {});
   // True if a read was refused since the last call.
@@ -49,6 +49,7 @@ class SessionReader {
 
  private:
   bool try_execute(const ReadRequest& request, const Snapshot& snapshot, FirstLookup& lookup);
+  void append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements);
   void shed_read(const ReadRequest& request);
 
   SessionWorker& worker_;

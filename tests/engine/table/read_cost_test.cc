@@ -101,9 +101,10 @@ class ReadCostTest : public testing::Test {
     });
   }
 
-  ReadCost measure_scan(const ScanRequest& request) {
+  ReadCost measure_scan(const ScanRequest& request, size_t read_ahead_bytes = 0) {
     RowList rows;
     TableScan scan(1, request.range, request.direction, request.limit);
+    scan.set_read_ahead_bytes(read_ahead_bytes);
     const ReadCost cost = measure_read([&](const Snapshot& snapshot, PageLoader& loader) {
       const auto append_row = [&](std::string_view key, std::string_view value) { rows.emplace_back(key, value); };
       return scan.run_slice(snapshot, loader, SIZE_MAX, append_row) == TableScan::Progress::kFinished;
@@ -238,6 +239,34 @@ TEST_F(ReadCostTest, GetFetchesOnlyTheLeafOfTheTreeThatHasTheRow) {
   size_t page_count = 0;
   for (size_t number = 1; number < 5000; number += 10) page_count += measure_gets({format_key(number)}).page_count;
   EXPECT_LE(page_count, 500 + 10) << "only false positives of the filter may fetch a second leaf";
+}
+
+TEST_F(ReadCostTest, LongScanReadsAheadAcrossParents) {
+  constexpr size_t kRowCount = 80'000;
+  constexpr size_t kReadAheadBytes = 8 * kMiB;
+  put_rows(0, kRowCount, 500);
+  put_rows(0, kRowCount, 400, 200);
+  ASSERT_FALSE(table_.descriptor.runs.empty());
+  for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+    for (const ScanRequest& request : {ScanRequest{{}, direction}, ScanRequest{{}, direction, 5000},
+                                       ScanRequest{{format_key(30'000), format_key(35'000)}, direction}}) {
+      const ReadCost sequential = measure_scan(request);
+      const ReadCost parallel = measure_scan(request, kReadAheadBytes);
+      EXPECT_LE(parallel.round_count, 5 + parallel.byte_count / (kReadAheadBytes / 2));
+      EXPECT_LT(parallel.round_count, sequential.round_count);
+      EXPECT_LE(parallel.byte_count, sequential.byte_count / 10 * 11);
+    }
+  }
+
+  FakeDiskSource disk;
+  for (const auto& [pack, pages] : table_.sink.pack_pages) {
+    disk.packs[pack] = *table_.pages.bucket.get_object({get_pack_key(pack)})->body;
+  }
+  cache_sources_.assign(1, &disk);
+  cached_pages_ = CachedPages::kInterior;
+  const ReadCost from_disk = measure_scan({}, kReadAheadBytes);
+  EXPECT_GE(from_disk.round_count, from_disk.byte_count / (2 * kMiB)) << "the reader's thread decodes each round";
+  EXPECT_LE(from_disk.round_count, 10 + from_disk.byte_count / kMiB);
 }
 
 TEST_F(ReadCostTest, ScanFromADiskReadsAnUncertainLeafOnlyWithItsNeighbor) {

@@ -76,6 +76,36 @@ TEST_F(SessionMemory, PipelinedReadsAreRefusedAfterOneTimeout) {
               ElementsAre(StartsWith("-UNAVAILABLE "), StartsWith("-UNAVAILABLE "), "[2 0 1]"));
 }
 
+TEST_F(SessionMemory, AllWaitsOfAReadShareOneTimeout) {
+  put_row("b", large_value);
+  put_row("c", large_value);
+  MemoryReservation other(worker->reads.memory);
+  const MemoryOwner owner{100, get_tenant_id("t")};
+  ASSERT_TRUE(other.try_grow(4 * kMiB, owner));
+  exceed_limit("flood");
+  execute_commands({"ROW.MGET 2 t b t c"});
+  EXPECT_THAT(run_for(kMemoryTimeout / 2), IsEmpty());
+  other.set_byte_count(3 * kMiB);  // One value fits.
+  EXPECT_THAT(run_for(kMemoryTimeout / 2 - 1ms), IsEmpty());
+  EXPECT_GT(get_used_bytes(), kLimitBytes + 4 * kMiB);
+  EXPECT_THAT(run_for(1ms), ElementsAre(StartsWith("-UNAVAILABLE ")));
+}
+
+TEST_F(SessionMemory, WaitingScanReleasesItsBeginning) {
+  std::string rows;
+  for (int index = 0; index < 1000; ++index) {
+    put_row(fmt::format("k{:04}", index), std::string(1000, 'v'));
+    rows += fmt::format(" k{:04} {}", index, std::string(1000, 'v'));
+  }
+  exceed_limit();
+  execute_commands({"ROW.SCAN t FROM k LIMIT 1000"});
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  EXPECT_LT(get_used_bytes(), kLimitBytes + 16 * kKiB);
+  release_memory();
+  EXPECT_TRUE(run_for(1s) == Replies({"[1001 0 [" + rows.substr(1) + "]]"}));
+  EXPECT_EQ(get_used_bytes(), 0);
+}
+
 TEST_F(SessionMemory, LargeInputStaysInTheSocketUntilItsTurn) {
   const std::string request = encode_put(large_value);
   exceed_limit();

@@ -163,6 +163,23 @@ TEST_F(SessionRead, PipelinedMissesOverlap) {
   EXPECT_EQ(run_for(900ms), expected);
 }
 
+TEST_F(SessionRead, LargeMultiGetFetchesSeveralSlicesTogether) {
+  create_cold_rows(4000);
+  database.pages.store.set_latency(100ms);
+  std::string command = "ROW.MGET 1000";
+  std::string values;
+  for (int index = 0; index < 1000; ++index) {
+    command += fmt::format(" t k{:04}", index * 4);
+    values += fmt::format(" v{}", index * 4);
+  }
+  execute_commands({command});
+  size_t round_count = 0;
+  Replies replies;
+  for (; replies.empty(); ++round_count) replies = run_for(100ms);
+  EXPECT_THAT(replies, ElementsAre("[2 1 [" + values.substr(1) + "]]"));
+  EXPECT_LE(round_count, 12) << "the tree has several levels; one slice at a time takes 23 rounds";
+}
+
 TEST_F(SessionRead, MaxStaleThatExpiresDuringAFetchIsRefused) {
   create_cold_rows(200);
   database.pages.store.set_latency(100ms);

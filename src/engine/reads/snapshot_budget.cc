@@ -1,0 +1,48 @@
+#include "engine/reads/snapshot_budget.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMemoryLimitDivisor = 4;
+constexpr size_t kMinLimitBytes = 64 * kMiB;
+
+}  // namespace
+
+size_t SnapshotBudget::get_limit_bytes() const {
+  return std::max(memory_limit_bytes_ / kMemoryLimitDivisor, kMinLimitBytes);
+}
+
+std::shared_ptr<Signal> SnapshotBudget::add_snapshot(const Snapshot& snapshot) {
+  const MutexLock lock(mutex_);
+  const auto [entry, is_new] = groups_.try_emplace(snapshot.checkpoint.id);
+  Group& group = entry->second;
+  std::shared_ptr<Signal> expiry = group.expiry.lock();
+  if (!expiry) group.expiry = expiry = std::make_shared<Signal>();
+  // Until the next adoption, memtables are only added.
+  if (snapshot.memtables.size() > group.memtables.size()) {
+    group.memtables.assign(snapshot.memtables.begin(), snapshot.memtables.end());
+  }
+  if (is_new) expire_oldest_groups(snapshot);
+  return expiry;
+}
+
+void SnapshotBudget::expire_oldest_groups(const Snapshot& newest) {
+  boost::unordered_flat_set<const Memtable*> visited;
+  for (const auto& memtable : newest.memtables) visited.insert(memtable.get());
+  size_t byte_count = 0;
+  for (auto entry = groups_.upper_bound(newest.checkpoint.id); entry != groups_.end();) {
+    const std::shared_ptr<Signal> expiry = entry->second.expiry.lock();
+    for (const auto& weak_memtable : entry->second.memtables) {
+      const std::shared_ptr<const Memtable> memtable = expiry ? weak_memtable.lock() : nullptr;
+      if (memtable && visited.insert(memtable.get()).second) byte_count += memtable->get_byte_count();
+    }
+    const bool is_expired = byte_count > get_limit_bytes();
+    if (expiry && is_expired) expiry->notify_all();
+    entry = !expiry || is_expired ? groups_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace fstore
