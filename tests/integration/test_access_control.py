@@ -85,9 +85,14 @@ def port(request, shared):
 
 def test_every_command_has_a_refusal_test(shared, port):
     tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS}
-    tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LINK"}
+    tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LINK", "LOG.WAIT"}
     tested_names |= {"SENTINEL", "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"}  # In test_topology.py.
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names
+
+
+def test_any_user_may_wait_for_the_store(shared, port):
+    """The reply is only a position, which every read also shows."""
+    assert shared.connect(port, "shop1").call("LOG.WAIT", 1, *WAIT) >= 1
 
 
 def test_every_command_requires_authentication(shared, port):
