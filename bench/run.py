@@ -37,6 +37,7 @@ SCENARIOS = {
     "peers": shop.PEERS,
     "steady": shop.STEADY,
     "peak": peak.PEAK,
+    "peak-faults": peak.FAULTS,
     "contended-row": peak.CONTENDED_ROW,
     "applications": applications.APPLICATIONS,
     "commit": commit.COMMIT,

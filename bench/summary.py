@@ -1,6 +1,6 @@
 """Formats the metrics of runs as text."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from bench.settings import Metrics
@@ -35,7 +35,10 @@ def format_metrics(label: str, metrics: Metrics) -> str:
 
 
 def format_range(runs: Sequence[Metrics], field: str) -> str:
-    values = sorted(run[field] for run in runs if run.get(field) is not None)
+    values = [run[field] for run in runs if run.get(field) is not None]
+    if values and isinstance(values[0], dict):  # Counts by name.
+        return format_value(dict(sum(map(Counter, values), Counter())))
+    values.sort()
     return "-".join(dict.fromkeys(map(format_value, values[:1] + values[-1:])))
 
 

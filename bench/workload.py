@@ -6,6 +6,7 @@ import re
 import signal
 import statistics
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from bench.kernel_cache import EVICTION_INTERVAL_S, count_allocated_bytes, count_resident_bytes
@@ -73,6 +74,16 @@ def divide(dividend: float | None, divisor: float | None) -> float | None:
     return dividend / divisor if dividend is not None and divisor else None
 
 
+def count_slow_seconds(report: Metrics) -> dict[str, int] | None:
+    """Returns the sums over the followers by cause, as their flight recorders have classified them."""
+    counts: Counter[str] = Counter()
+    for node in report["nodes"][1:]:
+        for name, count in node["info"].items():
+            if count and (match := re.fullmatch(r"slow_seconds_(\w+)_total", name)):
+                counts[match[1]] += count
+    return dict(counts) or None
+
+
 def describe_requests(report: Metrics) -> Metrics:
     """`report` is the generator's final report, or one of its intervals."""
     reads, near_adoption, writes = report["reads"], report["reads_near_adoption"], report["writes"]
@@ -99,6 +110,7 @@ def describe_requests(report: Metrics) -> Metrics:
         "prepare_mean_ms": divide(follower["adoption_prepare_us_total"] / 1000, follower["adoptions_total"]),
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(follower["reads_disk_total"], report["seconds"]),
+        "slow_second_causes": count_slow_seconds(report),
         "merge_backlog_bytes": primary.get("merge_backlog_bytes"),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
         "store_written_per_log_byte": divide(primary["store_bytes_written_total"], log_bytes),

@@ -3,6 +3,7 @@
 import argparse
 
 from bench.scenario import Phases, Scenario
+from bench.scenarios.router import describe_points, run_with_faults
 from bench.scenarios.shop import NO_WRITES
 from bench.settings import LOG_NODE_COUNT, Options, add_option
 from bench.systems import System, require_fstore
@@ -20,6 +21,7 @@ PEAK_WORKLOAD: Options = {
     "recent-write-percent": 45,
     "write-connections": 64,
 }
+FAULT_NAMES = ["none", "paused", "killed", "rolling", "primary-killed", "primary-paused", "empty"]
 
 
 def add_peak_options(parser: argparse.ArgumentParser) -> None:
@@ -31,6 +33,12 @@ def measure_peak(system: System) -> Phases:
     settings = system.settings
     options: Options = {"step-factor": settings.step_factor, "step-delay": f"{settings.seconds // 3}s"}
     yield "peak", measure_workload(system, options | {"route-writes": "router" in system.path_parts})
+
+
+def measure_faults(system: System) -> Phases:
+    names, options = system.settings.faults, {"route-writes": "router" in system.path_parts}
+    report, points = run_with_faults(require_fstore(system), options, names, system.settings.seconds)
+    yield from ((name, describe_points(report, points[name])) for name in names)
 
 
 def measure_contended_row(system: System) -> Phases:
@@ -56,7 +64,7 @@ PEAK = Scenario(
     [
         *("reads_per_s", "p99_ms", "worst_second_p99_ms", "failed_reads", "latest_p50_ms", "latest_p99_ms"),
         *("first_read_p50_ms", "first_read_p99_ms", "writes_per_s", "write_p50_ms", "write_p99_ms", "failed_writes"),
-        *("send_delay_p99_ms", "steal_percent"),
+        *("send_delay_p99_ms", "steal_percent", "slow_second_causes"),
     ],
     {
         "systems": ["null", "fstore"],
@@ -69,6 +77,23 @@ PEAK = Scenario(
         "primary_option": [("threads", 4)],
     },
     add_peak_options,
+)
+FAULTS = Scenario(
+    "the peak workload through the router, while a follower or the primary fails, for --seconds each",
+    measure_faults,
+    ["failed_reads", "worst_second_p99_ms", "median_second_p99_ms", "worst_second_steal_percent"],
+    PEAK.defaults
+    | {
+        "systems": ["fstore"],
+        "paths": ["router"],
+        "followers": 3,
+        "promotable_count": 1,
+        "seconds": 5,
+        # Two surviving followers then get the peak workload's rates.
+        "bench_option": list((PEAK_WORKLOAD | {"read-rate": 53_333, "connection-rate": 1333}).items()),
+        "follower_option": [("drain-period", "1s")],
+    },
+    lambda parser: add_option(parser, "--faults", FAULT_NAMES, "in order", nargs="+", choices=FAULT_NAMES),
 )
 CONTENDED_ROW = Scenario(
     "clients that all read one row and replace it with ROW.CAS",

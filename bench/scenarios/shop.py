@@ -23,7 +23,7 @@ PHASES: dict[str, Options] = {
 FIGURES = [
     *("reads_per_s", "p50_ms", "p99_ms", "p999_ms", "worst_second_p99_ms", "adoption_p99_ms", "failed_reads"),
     *("write_p50_ms", "write_p99_ms", "failed_writes", "store_read_percent", "cores", "reads_per_core_s"),
-    *("device_reads_per_read", "send_delay_p99_ms", "steal_percent"),
+    *("device_reads_per_read", "send_delay_p99_ms", "steal_percent", "slow_second_causes"),
 ]
 
 

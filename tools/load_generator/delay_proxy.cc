@@ -13,7 +13,7 @@
 namespace fstore::bench {
 namespace {
 
-constexpr size_t kReceiveSize = 256 * kKiB;
+constexpr size_t kReceiveSize = 64 * kKiB;
 constexpr Duration kStopPollInterval = 100ms;
 constexpr Duration kIdleTimeout = 1h;
 
@@ -47,14 +47,14 @@ bool send_all(int descriptor, std::string_view bytes) {
 // It does not receive while a send waits, so it holds at most the bytes that arrive within `delay`.
 void forward_stream(int source, int destination, Duration delay) {
   std::deque<Chunk> chunks;
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kReceiveSize);
+  std::string buffer(kReceiveSize, '\0');
   while (true) {
     const bool has_ended = !chunks.empty() && chunks.back().bytes.empty();
     const Duration timeout = chunks.empty() ? kIdleTimeout : chunks.front().due_time - BootClock::now();
     if (wait_for_event(has_ended ? -1 : source, POLLIN, timeout)) {
-      const ssize_t size = recv(source, buffer.get(), kReceiveSize, 0);
+      const ssize_t size = recv(source, buffer.data(), buffer.size(), 0);
       if (size >= 0 || (errno != EAGAIN && errno != EINTR)) {
-        chunks.push_back({BootClock::now() + delay, {buffer.get(), static_cast<size_t>(std::max<ssize_t>(size, 0))}});
+        chunks.push_back({BootClock::now() + delay, {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))}});
       }
     }
     for (; !chunks.empty() && chunks.front().due_time <= BootClock::now(); chunks.pop_front()) {
