@@ -49,3 +49,14 @@ Mistakes:
 
 - The primary first asked the members for a proof only while they acknowledged batches. With full log disks in a store outage, fresh reads then failed, although the members still answered.
 - The update that opens a generation was first merged with a concurrent change of the list of log nodes. A tool could then return from `--store-only` just before a generation opened. The two now conflict.
+
+## Cost on the primary
+
+At 20,000 writes/s with two followers that probe continuously, 37% of the control thread's time was `sendmsg`, mostly the wakeup of the receiver: 15% for batches to the members, 10% for proofs to the members, 7% for the
+stream and 6% for probe replies. Validating and applying the writes took 22%. A proof now asks the two members that answered last, and the third only after a failure or 0.5 ms.
+
+On a follower, waiting for proofs took under 2% of the readers' time with a tenth of the reads `LATEST`, so publications are not coalesced. Delaying the stream would also make every routed read of a busy tenant wait.
+The checkpointer did wake for each batch, and now has a signal of its own.
+
+**Polling on the control thread** was tried at 10,000 writes/s, in three alternating runs of 6 s. The median was 1.00, 1.08 and 1.10 ms with it, and 1.09, 1.11 and 1.18 ms without; the p99 2.9 to 3.4 against 3.2 to 5.1 ms.
+That is about 5% for a whole CPU, which followers do not have to spare, so it was left out. The rest of the millisecond is five wakeups of about 45 µs, half a cycle of waiting for the batch in flight, and the commit itself.

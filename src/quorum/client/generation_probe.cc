@@ -1,9 +1,13 @@
 #include "quorum/client/generation_probe.h"
 
+#include <algorithm>
 #include <array>
 
 namespace fstore::quorum {
 namespace {
+
+// A proof asks only kQuorumSize members at first, which saves the primary a third of its messages to them.
+constexpr Duration kHedgeDelay = 500us;
 
 struct ProbeResults {
   size_t member_count = 0;
@@ -16,6 +20,8 @@ struct ProbeResults {
 };
 
 Task<> probe_member(MemberLink& link, GenerationId id, TimePoint deadline, ProbeResults& results) {
+  ++results.member_count;
+  ++results.pending_count;
   const Result<StateReply> reply = co_await link.send_request(Probe{id.bind_to_member(link.get_address())}, deadline);
   --results.pending_count;
   if (reply && reply->state.status <= GenerationStatus::kRestarted) {
@@ -26,14 +32,6 @@ Task<> probe_member(MemberLink& link, GenerationId id, TimePoint deadline, Probe
                                     reply ? get_status_name(reply->state.status) : reply.error().message);
   }
   results.changed.notify_all();
-}
-
-void start_probes(MemberLinks& links, const GenerationMembers& members, TimePoint deadline, ProbeResults& results,
-                  TaskGroup& tasks) {
-  results.member_count = results.pending_count = members.addresses.size();
-  for (const std::string& address : members.addresses) {
-    tasks.spawn(probe_member(links.get_link(address), members.id, deadline, results));
-  }
 }
 
 bool is_recoverable(const ProbeResults& results) {
@@ -48,15 +46,25 @@ bool is_recoverable(const ProbeResults& results) {
 
 Task<Status> confirm_generation_is_open(MemberLinks& links, const GenerationMembers& members, TimePoint deadline) {
   const GenerationId id = members.id;
+  // The member that has answered last is asked first.
+  std::vector<MemberLink*> unasked;
+  unasked.reserve(members.addresses.size());
+  for (const std::string& address : members.addresses) unasked.push_back(&links.get_link(address));
+  std::ranges::sort(unasked, {}, &MemberLink::get_reply_time);
+  const TimePoint hedge_time = get_current_time() + kHedgeDelay;
   ProbeResults results;
   TaskGroup tasks;
-  start_probes(links, members, deadline, results, tasks);
   while (results.get_count(GenerationStatus::kOpen) < kQuorumSize) {
-    if (results.get_count(GenerationStatus::kOpen) + results.pending_count < kQuorumSize) {
+    const bool is_short = results.get_count(GenerationStatus::kOpen) + results.pending_count < kQuorumSize;
+    if (!unasked.empty() && (is_short || get_current_time() >= hedge_time)) {
+      tasks.spawn(probe_member(*unasked.back(), id, deadline, results));
+      unasked.pop_back();
+    } else if (is_short) {
       co_return make_error(ErrorCode::kUnavailable, "fewer than {} log nodes confirm generation {}{}", kQuorumSize,
                            id.to_string(), results.failures);
+    } else {
+      co_await results.changed.wait(unasked.empty() ? kNoDeadline : hedge_time);
     }
-    co_await results.changed.wait();
   }
   co_return Status();
 }
@@ -65,7 +73,9 @@ Task<Status> check_generation_is_recoverable(MemberLinks& links, const Generatio
   const GenerationId id = members.id;
   ProbeResults results;
   TaskGroup tasks;
-  start_probes(links, members, deadline, results, tasks);
+  for (const std::string& address : members.addresses) {
+    tasks.spawn(probe_member(links.get_link(address), id, deadline, results));
+  }
   while (!is_recoverable(results)) {
     if (results.pending_count == 0) {
       co_return make_error(ErrorCode::kUnavailable, "too few log nodes can deliver generation {}{}", id.to_string(),

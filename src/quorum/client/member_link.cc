@@ -32,7 +32,9 @@ Task<Result<SharedBytes>> MemberLink::exchange_messages(uint64_t request_id, Sha
   }
   co_await reply.wait_until_ready(deadline);
   if (!reply.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while waiting for {}", address_);
-  co_return reply.take_value();
+  Result<SharedBytes> bytes = reply.take_value();
+  if (bytes) reply_time_ = get_current_time();
+  co_return bytes;
 }
 
 Task<> MemberLink::run_connection() {

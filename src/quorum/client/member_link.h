@@ -17,6 +17,8 @@ class MemberLink {
   MemberLink(Transport& transport, std::string address) : transport_(transport), address_(std::move(address)) {}
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
+  // When a reply last arrived while its request was still waiting.
+  [[nodiscard]] TimePoint get_reply_time() const { return reply_time_; }
 
   // Sends `request` at most once, with a new id, so the reply was produced after this call. Fails as soon as the
   // connection does.
@@ -41,6 +43,7 @@ class MemberLink {
   Transport& transport_;
   const std::string address_;
   uint64_t last_request_id_ = 0;
+  TimePoint reply_time_ = kDistantPast;
   std::map<uint64_t, PendingRequest> pending_requests_;
   std::unique_ptr<Channel> channel_;
   TaskGroup connection_;
