@@ -1,6 +1,8 @@
 """Tools on a database whose last acknowledged writes are only on its log nodes."""
 
 import json
+import time
+from datetime import UTC, datetime
 
 import pytest
 
@@ -62,6 +64,21 @@ def test_export_copy_and_restore_include_a_write_that_the_store_lacks(cluster):
     copy = cluster.start_primary(store=get_other_url(cluster))
     assert scan_orders(copy) == [b"stored", b"unstored"]
     assert copy.has_info(log_commits_on="store", log_nodes_configured=0)
+
+
+def test_time_selects_a_write_within_a_stored_segment(cluster):
+    _, writer = start_database(cluster, create_history="1h")
+    times = []
+    for index in range(5):
+        writer.write("TABLE.CREATE", f"timed{index}")
+        writer.write("ROW.PUT", f"timed{index}", "key", "value")
+        time.sleep(0.003)
+        times.append(datetime.now(UTC).isoformat(timespec="milliseconds"))
+        time.sleep(0.003)
+    exports = [run_successfully(cluster, "export", prefix="timed", at=each) for each in times]
+    assert [export.count('"value":"value"') for export in exports] == [1, 2, 3, 4, 5]
+    changes = run_successfully(cluster, "history", prefix="timed", since=times[1], until=times[3])
+    assert [index for index in range(5) if f"timed{index}" in changes] == [2, 3]
 
 
 def test_copy_without_a_primary_names_the_position_that_the_store_has(cluster):

@@ -12,16 +12,15 @@ namespace fstore {
 namespace {
 
 void append_changes(const Segment& segment, const TableChangeQuery& query, std::vector<TableChange>& changes) {
-  if (segment.header.time_ms < query.since_ms) return;
   Position position = segment.header.previous_position;
   for (const LogRecord& record : segment.records) {
-    ++position;
+    const uint64_t time_ms = segment.header.get_record_time_ms(position++ - segment.header.previous_position);
+    if (time_ms < query.since_ms) continue;
     for (const Operation& operation : record) {
       if (!operation.changes_schema() || operation.type > OperationType::kAttachTable) continue;
       const std::string_view new_name = operation.type == OperationType::kRenameTable ? operation.value : "";
       if (!operation.key.starts_with(query.prefix) && !new_name.starts_with(query.prefix)) continue;
-      changes.push_back(
-          {position, segment.header.time_ms, operation.type, std::string(operation.key), std::string(new_name)});
+      changes.push_back({position, time_ms, operation.type, std::string(operation.key), std::string(new_name)});
     }
   }
 }

@@ -47,7 +47,7 @@ Task<Status> extend_history(ObjectStore& store, const Catalog& catalog, Root& ro
 Task<Result<uint64_t>> find_checkpoint_time_ms(ObjectStore& store, const RecoverableState& state) {
   if (state.log.segment_slots.empty()) co_return get_wall_time_ms();
   const Result<Segment> segment = co_await inspect::read_log_slot(store, state.log.segment_slots.front());
-  co_return segment.map([](const Segment& first) { return first.header.time_ms; });
+  co_return segment.map([](const Segment& first) { return first.header.get_record_time_ms(0); });
 }
 
 Task<Status> store_root(ObjectStore& store, const RepairPlan& plan, const Root& root) {

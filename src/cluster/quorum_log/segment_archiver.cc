@@ -16,6 +16,10 @@ void JoinedSegment::add_batch(const SegmentHeader& batch, const SegmentBuilder& 
     header.previous_position = batch.previous_position;
     header.gap_length = batch.gap_length;
   }
+  const size_t timed_count = header.earlier_times.empty() ? 0 : header.earlier_times.back().end_index;
+  if (batch.time_ms != header.time_ms && records.get_record_count() > timed_count) {
+    header.earlier_times.push_back({records.get_record_count(), header.time_ms});
+  }
   header.ends_with_cut = batch.ends_with_cut;
   header.time_ms = batch.time_ms;
   records.add_records(batch_records);

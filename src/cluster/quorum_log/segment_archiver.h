@@ -14,7 +14,6 @@ struct JoinedSegment {
   SegmentHeader header;
   SegmentBuilder records;
 
-  // The segment has the time of its last batch, so a restore to a point in time includes no later write.
   void add_batch(const SegmentHeader& batch, const SegmentBuilder& batch_records);
 };
 

@@ -27,7 +27,13 @@ bool is_valid_operation(const Operation& operation) {
 
 }  // namespace
 
+uint64_t SegmentHeader::get_record_time_ms(size_t record_index) const {
+  const auto found = std::ranges::upper_bound(earlier_times, record_index, {}, &RecordTime::end_index);
+  return found != earlier_times.end() ? found->time_ms : time_ms;
+}
+
 bool Segment::is_valid() const {
+  if (!std::ranges::is_sorted(header.earlier_times, {}, &RecordTime::end_index)) return false;
   return header.gap_length <= header.previous_position && std::ranges::all_of(records, [](const LogRecord& record) {
            return std::ranges::all_of(record, is_valid_operation);
          });

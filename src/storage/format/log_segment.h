@@ -40,6 +40,14 @@ using LogRecord = std::vector<Operation>;
 inline constexpr size_t kMaxSegmentsInFlight = 32;
 inline constexpr uint64_t kUnknownInFlightCount = kMaxSegmentsInFlight - 1;
 
+// The time of a segment's records before `end_index`, from the end of the previous such entry.
+struct RecordTime {
+  uint64_t end_index = 0;
+  uint64_t time_ms = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.end_index, self.time_ms); }
+};
+
 struct SegmentHeader {
   uint64_t database_id = 0;
   LogSlot slot;
@@ -55,11 +63,14 @@ struct SegmentHeader {
   bool is_partial = false;
   // The previous slot consists of such batches and has no cut, so a node that has all its records may proceed.
   bool closes_previous = false;
+  // A segment that joins batches has `time_ms` of the last one, and these for the records of earlier ones.
+  std::vector<RecordTime> earlier_times;
 
   // The position at which the segment before this one ends.
   [[nodiscard]] Position get_gap_start() const { return previous_position - gap_length; }
+  [[nodiscard]] uint64_t get_record_time_ms(size_t record_index) const;
   [[nodiscard]] uint8_t get_version() const {
-    if (is_partial || closes_previous) return 5;
+    if (is_partial || closes_previous || !earlier_times.empty()) return 5;
     if (gap_length > 0) return 4;
     if (in_flight_count != kUnknownInFlightCount) return 3;
     return time_ms > 0 ? 2 : 1;
@@ -69,7 +80,7 @@ struct SegmentHeader {
     if (archive.get_version() >= 2) archive(self.time_ms);
     if (archive.get_version() >= 3) archive(self.in_flight_count);
     if (archive.get_version() >= 4) archive(self.gap_length);
-    if (archive.get_version() >= 5) archive(self.is_partial, self.closes_previous);
+    if (archive.get_version() >= 5) archive(self.is_partial, self.closes_previous, self.earlier_times);
   }
 };
 

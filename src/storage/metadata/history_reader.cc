@@ -255,7 +255,8 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
       co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
                            get_log_key(slot), position, root.database_id);
     }
-    if (target.time_ms && header.time_ms > *target.time_ms) {
+    const bool is_last = target.time_ms && header.time_ms > *target.time_ms;
+    if (is_last) {
       // A search of the history replays many parts of the log, most of which begin long after the time.
       const auto is_late_start = [&](const KeptCheckpoint& kept) {
         return kept.checkpoint.point == start &&
@@ -264,7 +265,11 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
       if (std::ranges::none_of(root.history.checkpoints, is_late_start)) {
         FSTORE_CO_RETURN_IF_ERROR(co_await check_time_is_unique(cursor, root, header, *target.time_ms));
       }
-      break;
+      size_t record_count = 0;
+      while (record_count < segment->records.size() && header.get_record_time_ms(record_count) <= *target.time_ms)
+        ++record_count;
+      if (record_count == 0) break;
+      segment->records.resize(record_count);
     }
     if (target.position && *target.position < header.previous_position) {
       co_return make_error(ErrorCode::kInvalidArgument,
@@ -275,6 +280,7 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
     if (target.position) segment->records.resize(std::min(segment->records.size(), *target.position - position));
     FSTORE_CO_RETURN_IF_ERROR(visit(*segment));
     position += segment->records.size();
+    if (is_last) break;
     end_slot = cursor.get_slot();
   }
   co_return position;
