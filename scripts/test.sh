@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds and runs every test. Reports all failed stages before exiting.
-# Usage: scripts/test.sh [release|history|heavy|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
+# Usage: scripts/test.sh [release|history|log-nodes|heavy|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-(($# > 0)) || set -- release heavy upgrade history minio asan tsan lint
+(($# > 0)) || set -- release heavy upgrade history log-nodes minio asan tsan lint
 for stage; do
-  [[ $stage =~ ^(release|history|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
-    exit_with_error "unknown stage '$stage'; the stages are release, history, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
+  [[ $stage =~ ^(release|history|log-nodes|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, history, log-nodes, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
 done
 
 job_count=$(get_job_count)
@@ -121,6 +121,10 @@ for stage; do
     history)
       build_preset release fstore
       run_step "Fault tests with a history" run_pytest release --history -m 'not released and not heavy'
+      ;;
+    log-nodes)
+      build_preset release fstore
+      run_step "Fault tests with log nodes" run_pytest release --log-nodes -m log_nodes
       ;;
     heavy)
       build_preset release fstore

@@ -28,6 +28,7 @@ def test_promote_is_refused_without_the_promotable_option(cluster):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.log_nodes
 def test_two_candidates_promoted_at_once(scenario):
     for _ in scenario.run_rounds(promotable_count=2):
         for _ in range(3):
@@ -60,6 +61,7 @@ def test_primaries_racing_to_initialize_a_prefix(cluster):
 
 @pytest.mark.sanitizer
 @pytest.mark.history(window="2s")
+@pytest.mark.log_nodes
 def test_paused_primary_resumes_after_its_successor_checkpointed_and_collected(scenario):
     for primary in scenario.run_rounds():
         writer, latest_reader, bounded_reader, new_reader = (primary.connect() for _ in range(4))

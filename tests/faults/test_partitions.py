@@ -25,6 +25,7 @@ def test_followers_cut_off_from_the_primary_stay_fresh_from_the_store(scenario, 
         primary.peer_proxy.heal()
 
 
+@pytest.mark.store_commits
 def test_candidate_cut_off_from_the_primary(scenario, direction):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.peer_proxy.block(direction)

@@ -33,6 +33,7 @@ def test_primary_killed_and_replaced(scenario):
         primary.restart()
 
 
+@pytest.mark.store_commits
 def test_primary_killed_without_a_candidate(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         primary.kill()
@@ -44,6 +45,7 @@ def test_primary_killed_without_a_candidate(scenario):
         primary.restart()
 
 
+@pytest.mark.log_nodes
 def test_each_new_primary_killed_at_once(scenario):
     for _ in scenario.run_rounds(promotable_count=2):
         for _ in range(4):
@@ -72,6 +74,7 @@ def test_every_node_and_the_store_killed(scenario):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.log_nodes
 def test_sigterm_answers_every_write_that_it_commits(scenario):
     for round_index, primary in enumerate(scenario.run_rounds()):
         table = f"drain-{round_index}"
@@ -92,6 +95,7 @@ def test_sigterm_answers_every_write_that_it_commits(scenario):
         assert rows[::2] == [b"%03d" % key for key, reply in enumerate(replies) if isinstance(reply, int)]
 
 
+@pytest.mark.log_nodes
 def test_rolling_restart(scenario):
     for _ in scenario.run_rounds():
         for node in reversed(scenario.nodes):
@@ -127,6 +131,7 @@ def test_candidate_paused_past_the_failover_timeout_does_not_take_over(scenario)
         assert scenario.find_primary() is primary
 
 
+@pytest.mark.store_commits
 def test_primary_paused_without_a_candidate(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         primary.pause()

@@ -49,6 +49,7 @@ def test_store_fault(scenario, name):
 
 @pytest.mark.page_store
 @pytest.mark.sanitizer
+@pytest.mark.log_nodes
 def test_all_store_faults_together(scenario):
     rules = [rule | {"probability": 0.02} for name, rule in FAULT_RULES.items() if name != "lose_root_reply"]
     inject_faults_during_takeover(scenario, rules)
@@ -107,6 +108,7 @@ def test_store_outage(scenario, failure):
         store.wait_until_serving()
 
 
+@pytest.mark.store_commits
 def test_writes_during_a_store_outage_use_bounded_memory(cluster):
     primary = cluster.start_primary(write_timeout="200ms")
     primary.connect().write("TABLE.CREATE", "table")
@@ -144,6 +146,7 @@ def test_silently_dropped_store_connections_are_replaced_together(cluster):
     assert [get_error_code(reply) for reply in replies[2:]] == [None] * 3
 
 
+@pytest.mark.store_commits
 def test_primary_that_can_only_read_the_store_is_replaced(scenario):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.store_proxy.reject_requests("PUT")
@@ -152,6 +155,7 @@ def test_primary_that_can_only_read_the_store_is_replaced(scenario):
         primary.store_proxy.heal()
 
 
+@pytest.mark.log_nodes
 def test_primary_that_cannot_write_packs_is_replaced(scenario):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.store_proxy.reject_requests("PUT", urlsplit(format_store_url(0)).path + "/packs/")
