@@ -31,3 +31,9 @@ average of 80 on 32 cores, so only the figures from the store, which delayed eac
 | Scan of 40,000 rows | 1,329; 1,358 | 184; 144 | 54; 61 | 39; 44 |
 | Scan of 5,000 rows | 155; 150 | 75; 79 | 7.3; 6.2 | 8.3; 5.7 |
 | `ROW.MGET` of 1,000 keys | 338; 350 | 143; 149 | 36; 35 | 28; 37 |
+
+## A large multi-get from a disk
+
+It still takes about 30 µs per key, of which 15 are CPU time. That is close to this machine's virtual disk: a program that only submits random direct reads of 8 KiB, and waits for
+each batch, took 25 to 33 µs per read in batches of 64, and 18 to 24 in batches of 128 or 256, with 6 to 8 µs of CPU time (three runs, under the same load). The profile is flat: the device's doorbell has 14%,
+and decoding 5%. So deeper batches could gain at most a third here, and other clients' reads would queue behind them in the device. The batch stays at 64.

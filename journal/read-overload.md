@@ -69,3 +69,8 @@ gave up to 856 µs for a scan of about 90, and it slept a whole interval after s
 
 One of those two runs shows a real gap: the node took 57 s to answer 10 s of requests, and refused none. Probably the bursts made its connections look like bulk
 pipelines, which get backpressure instead. That was not traced, and is not fixed.
+
+## Bursts of over 64 KiB
+
+They are still delayed instead of refused. Once TCP slows a sender down, its bursts arrive like one pipeline on a slow link, which must not be refused; `test_read_overload.py` has both, with
+the same 80 KiB per burst. No rule on the arrivals can separate them, so none was built. A deadline that the client sends with each read could.

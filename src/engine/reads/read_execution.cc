@@ -88,9 +88,13 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
     loader_->forget_missing_pages();  // Of rows that the slice has not reached.
     return index == row_count ? Progress::kFinished : Progress::kBudgetExhausted;
   }
-  if (index < end_index && try_postpone_fetch(index)) return Progress::kBudgetExhausted;
+  return finish_probing(index, end_index);
+}
+
+ReadExecution::Progress ReadExecution::finish_probing(size_t next_index, size_t end_index) {
+  if (next_index < end_index && try_postpone_fetch(next_index)) return Progress::kBudgetExhausted;
   for (const PageReference& reference : std::exchange(postponed_pages_, {})) loader_->note_missing_page(reference);
-  probed_row_count_ = std::max(probed_row_count_, index);
+  probed_row_count_ = std::max(probed_row_count_, next_index);
   if (loader_->get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
   return Progress::kMissingPages;
 }

@@ -59,6 +59,8 @@ class ReadExecution {
   using KnownRows = boost::container::static_vector<std::optional<ValueLookup>, kMaxBatchSize>;
 
   Progress get_rows(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part);
+  // Ends a slice that has missed pages of the rows before `next_index`.
+  Progress finish_probing(size_t next_index, size_t end_index);
   // Returns true if the next slice is to probe from `next_index` on, before the missing pages are fetched.
   bool try_postpone_fetch(size_t next_index);
   // Returns one element for each row. Those that an earlier slice has not probed are empty, and in `batch` instead.

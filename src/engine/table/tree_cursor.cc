@@ -255,8 +255,8 @@ bool TreeCursor::try_request_windows(std::span<const TreeCursor> cursors, const 
   if (expected_bytes < kMinLongScanBytes) return false;
   // The oldest tree is the largest, and no other is needed beyond its window.
   EndKey end_key = cursors.front().get_range_end();
-  for (auto cursor = cursors.rbegin(); cursor != cursors.rend(); ++cursor) {
-    end_key = cursor->request_window(std::min(expected_bytes, max_bytes), end_key, scan.needs_values);
+  for (size_t index = cursors.size(); index-- > 0;) {
+    end_key = cursors[index].request_window(std::min(expected_bytes, max_bytes), end_key, scan.needs_values);
   }
   return true;
 }
