@@ -57,10 +57,12 @@ def test_export_copy_and_restore_include_a_write_that_the_store_lacks(cluster):
         start_command(cluster, "export"),
         start_command(cluster, "copy", to=get_other_url(cluster)),
         start_command(cluster, "restore", dry_run=True, **restore_options),
+        start_command(cluster, "history", prefix="orders"),
     ]
-    assert [tool.wait_for_exit() for tool in tools] == [0, 0, 0]
+    assert [tool.wait_for_exit() for tool in tools] == [0, 0, 0, 0]
     assert '"value":"unstored"' in tools[0].read_log()
     assert "old2" in tools[2].read_log()
+    assert "orders2" in tools[3].read_log()
     copy = cluster.start_primary(store=get_other_url(cluster))
     assert scan_orders(copy) == [b"stored", b"unstored"]
     assert copy.has_info(log_commits_on="store", log_nodes_configured=0)

@@ -97,6 +97,14 @@ def test_log_nodes_need_a_database_in_format_5(cluster):
     assert cluster.run_log_command(nodes=addresses).stdout.startswith("writes commit on the log nodes")
 
 
+def test_log_node_under_a_new_address_is_not_a_removed_one(cluster):
+    cluster.start_primary()
+    addresses = [f"localhost:{node.port}" for node in cluster.enable_log_nodes()]
+    assert get_states(get_log_report(cluster, nodes=",".join(addresses))) == dict.fromkeys(
+        addresses, ("member", "open")
+    )
+
+
 def test_nodes_of_a_configuration_file_do_not_change_the_log(cluster, tmp_path):
     cluster.start_primary()
     (tmp_path / "fstore.conf").write_text('nodes = ["127.0.0.1:1"]\n')

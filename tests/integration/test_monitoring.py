@@ -315,10 +315,13 @@ def test_alert_rules_and_manual_name_served_metrics(cluster):
     start_router(cluster, metrics_listen=router_endpoint.address)
     log_node_endpoint = Endpoint(cluster)
     cluster.start_log_node(metrics_listen=log_node_endpoint.address)
-    text = "\n".join(source.send_request("/metrics")[1] for source in (endpoint, log_node_endpoint, router_endpoint))
-    result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
-    assert result.returncode == 0, result.stderr
-    served_names = set(re.findall(r"^(?:# TYPE )?(fstore_\w+)", text, re.MULTILINE))
+    served_names = set()
+    for source in (endpoint, log_node_endpoint, router_endpoint):
+        text = source.send_request("/metrics")[1]
+        result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
+        assert result.returncode == 0, result.stderr
+        served_names |= set(re.findall(r"^(?:# TYPE )?(fstore_\w+)", text, re.MULTILINE))
+    assert "fstore_tls_certificate_expiry_timestamp_seconds 0" in log_node_endpoint.send_request("/metrics")[1]
     for path in [ALERT_RULES_PATH, ALERT_RULES_PATH.with_name("monitoring.md")]:
         assert set(re.findall(r"\bfstore_\w+", path.read_text())) <= served_names
 

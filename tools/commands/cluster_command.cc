@@ -25,7 +25,7 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
   command
       .add_option("--log-nodes", options->log_node_count,
                   "Commit writes on this many log nodes, 3 or more, and make the first follower promotable")
-      ->check(CLI::IsMember({0}) | CLI::Range(3, 16));
+      ->check((CLI::IsMember({0}) | CLI::Range(3, 16)).description(""));
   command
       .add_option("--base-port", options->base_port,
                   "Port of the page store; the primary, the followers and the log nodes use the next ones")

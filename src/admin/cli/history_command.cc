@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "admin/bulk_load/acknowledged_log.h"
 #include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
 #include "admin/cli/root_update.h"
@@ -249,10 +250,24 @@ void print_change(const TableChange& change, bool prints_json) {
   std::ignore = std::fflush(stdout);
 }
 
+// The list needs only the store, so it is also made without a primary or without the right to contact it.
+Status wait_for_last_changes(DatabaseClient& database) {
+  const Result<Root> root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(root);
+  if (!root->has_open_generation(database.get_store().get_location())) return {};
+  std::string ping;
+  client::append_command(ping, {"PING"});
+  const Status status =
+      database.call_primary_once(ping, 1).and_then([&](const auto&) { return wait_until_log_is_stored(database); });
+  if (!status) spdlog::warn("changes that only the log nodes have are missing: {}", status.error().message);
+  return database.check_interrupt();
+}
+
 Status run_history(DatabaseClient& database, const CLI::App& command, const HistoryArguments& arguments) {
   if (command.count("--keep") > 0) {
     FSTORE_RETURN_IF_ERROR(set_window(database, arguments.window));
   } else if (command.count("--prefix") > 0 || arguments.query.since_ms || arguments.query.until_ms) {
+    FSTORE_RETURN_IF_ERROR(wait_for_last_changes(database));
     return visit_table_changes(database, arguments.query,
                                [&](const TableChange& change) { print_change(change, arguments.prints_json); });
   }

@@ -123,7 +123,7 @@ void add_log_command(CLI::App& app, int& exit_code) {
   fstore log --store http://127.0.0.1:7400/fstore
   fstore log --store http://127.0.0.1:7400/fstore --nodes log-a:7398,log-b:7398,log-c:7398
 
-A change needs write access to the store. Without one, the exit status is 3 if there is a problem.)");
+A change needs write access to the store. When it only shows the state, the exit status is 3 if there is a problem.)");
   command.callback([arguments, &exit_code] {
     const Result<int> result = run_log_command(*arguments);
     if (!result) spdlog::error("{}", result.error().message);

@@ -31,6 +31,14 @@ Task<Status> change_root(RootTracker& roots, absl::FunctionRef<Status(Root&)> ch
   }
 }
 
+// True if a listed address leads to the same process, as after a change from IP addresses to host names.
+bool is_listed(const monitoring::ClusterSample& sample, const LogNodeInfo& info) {
+  return std::ranges::any_of(sample.root->log_nodes.addresses, [&](const std::string& address) {
+    const Result<LogNodeInfo>& listed = sample.log_nodes.at(address);
+    return listed && listed->description.process_id == info.description.process_id;
+  });
+}
+
 // Returns why writes do not commit as `addresses` asks, or nothing if they do.
 std::optional<std::string> find_obstacle(const monitoring::ClusterSample& sample,
                                          const std::vector<std::string>& addresses) {
@@ -128,7 +136,8 @@ Result<std::vector<std::string>> LogSettings::forget_erased_log_nodes() {
     bool is_erasing = false;
     for (const std::string& address : sample.root->log_nodes.former_addresses) {
       const Result<LogNodeInfo>& info = sample.log_nodes.at(address);
-      const bool is_erased = info && info->list_generations(sample.root->database_id).empty();
+      const bool is_erased =
+          info && (info->list_generations(sample.root->database_id).empty() || is_listed(sample, *info));
       (is_erased ? erased_addresses : other_addresses).push_back(address);
       is_erasing |= info && !is_erased;
     }

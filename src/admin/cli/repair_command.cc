@@ -38,6 +38,7 @@ std::string format_plan(const repair::RepairPlan& plan) {
   for (const std::string& problem : plan.problems) text += fmt::format("problem: {}\n", problem);
   if (plan.problems.empty()) {
     text += fmt::format("nothing to repair: nodes can start at position {}\n", state.log.end_position);
+    if (plan.newest_root.generation.is_open()) text += "a primary also needs the log nodes, which fstore log shows\n";
   } else {
     text +=
         fmt::format("plan: continue from checkpoint {} and the {} log segments after it, which end at position {}\n",

@@ -64,7 +64,7 @@ class ClusterProber {
  private:
   // Returns a sample that has only the root, in which a duplicate has no log nodes.
   ClusterSample read_root();
-  std::future<LogNodeInfos> probe_log_nodes(const ClusterSample& sample) const;
+  [[nodiscard]] std::future<LogNodeInfos> probe_log_nodes(const ClusterSample& sample) const;
   // Those of the recent nodes that `sample` lacks.
   std::set<std::string> list_stored_addresses(ClusterSample& sample);
   // Also probes the nodes that these name.

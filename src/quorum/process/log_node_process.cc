@@ -85,6 +85,12 @@ std::vector<Metric> LogNodeProcess::collect_metrics() {
       make_metric("connections", "Open connections", connection_count_.load()),
       make_metric("rejected_connections_total", "Connections over the limit", rejected_connection_count_.load()),
       make_metric("failed_handshakes_total", "Failed TLS handshakes", failed_handshake_count_.load())};
+  // A node has these two under the same names, so one alert covers both.
+  const std::optional<TlsContext> tls = security_.get_tls_context();
+  metrics.push_back({"fstore_tls_certificate_expiry_timestamp_seconds", "Expiry of the certificate; 0 without TLS",
+                     static_cast<double>(tls ? tls->get_expiry_time().time_since_epoch() / 1s : 0)});
+  metrics.push_back({"fstore_security_files_valid", "0 while a changed users file or certificate is invalid",
+                     security_.is_current() ? 1.0 : 0.0});
   for (const GenerationStatus status :
        {GenerationStatus::kOpen, GenerationStatus::kSealed, GenerationStatus::kRestarted}) {
     metrics.push_back(make_metric("generations", "Generations on the disk",
