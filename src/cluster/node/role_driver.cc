@@ -261,12 +261,12 @@ Task<Status> RoleDriver::claim_term() {
   co_return Status();
 }
 
-Task<Status> RoleDriver::wait_until_deposed() {
+Task<Status> RoleDriver::wait_until_deposed() const {
   co_await components_.primary->wait_until_deposed();
   co_return Status();
 }
 
-Task<Status> RoleDriver::decide_writes_in_flight() {
+Task<Status> RoleDriver::decide_writes_in_flight() const {
   if (components_.publisher->get_switchover_request_time() != kDistantPast)
     co_await components_.primary->decide_writes_in_flight();
   co_return Status();
@@ -299,7 +299,7 @@ void RoleDriver::submit_write(ClientWrite write) {
   write_gate_.submit_write(std::move(write));
 }
 
-void RoleDriver::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
+void RoleDriver::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) const {
   if (components_.primary && !components_.primary->is_store_full()) {
     return components_.primary->submit_purge_request(std::move(request), std::move(reply));
   }

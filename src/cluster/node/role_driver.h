@@ -27,7 +27,7 @@ class RoleDriver {
 
   // See NodeApi and Node::drain().
   void submit_write(ClientWrite write);
-  void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
+  void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) const;
   void promote(Promise<Status> reply);
   Task<> drain(Promise<Status> reply);
   // Null unless the node is the primary or is claiming a term.
@@ -50,8 +50,8 @@ class RoleDriver {
   // The steps that create or use a component.
   Task<Status> prepare_takeover();
   Task<Status> claim_term();
-  Task<Status> wait_until_deposed();
-  Task<Status> decide_writes_in_flight();
+  Task<Status> wait_until_deposed() const;
+  Task<Status> decide_writes_in_flight() const;
 
   [[nodiscard]] Reachability get_reachability() const;
   Task<> follow_if_start_fails();
