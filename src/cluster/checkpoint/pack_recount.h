@@ -21,8 +21,8 @@ class PackRecount {
   using ByteCounts = absl::btree_map<PackId, uint32_t>;
 
   // The arguments outlive it.
-  PackRecount(const CheckpointContext& context, const CheckpointOptions& options, BackgroundReader& reader)
-      : context_(context), options_(options), reader_(reader) {}
+  PackRecount(CheckpointContext context, const CheckpointOptions& options, BackgroundReader& reader)
+      : context_(std::move(context)), options_(options), reader_(reader) {}
 
   // Called for each checkpoint, once its pages are durable. Starts a recount if releases keep failing.
   void note_checkpoint(const Catalog& catalog, const CatalogTables& tables, bool has_release_failed);
