@@ -156,8 +156,8 @@ WriteCredits::ByteCounts MergeBacklog::compute_credits() const {
     statistics.backlog_bytes += backlog_bytes;
     statistics.max_run_count = std::max<uint64_t>(statistics.max_run_count, entry.table.runs.size());
     if (state.is_unreadable || (backlog_bytes <= min_limit_bytes / 2 && excess_run_share <= 0)) continue;
-    tables.push_back({id, static_cast<double>(backlog_bytes),
-                      static_cast<double>(deferred_bytes / kDeferredLimitDivisor), excess_run_share});
+    const uint64_t limit_bytes = deferred_bytes / kDeferredLimitDivisor;
+    tables.push_back({id, static_cast<double>(backlog_bytes), static_cast<double>(limit_bytes), excess_run_share});
   }
   statistics.limited_table_count = tables.size();
   context_.engine.get_background_times().merges.set_backlog(statistics);
