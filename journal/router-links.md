@@ -1,0 +1,76 @@
+# The router's links
+
+## The problem
+
+In 0.4.0 a connection from the router to a node belonged to one client at a time. A read therefore cost the router four system calls, like a TCP
+proxy, plus its own work. When half of the followers failed, it opened 7,000 connections and queued reads for 2 s while the primary idled. One hot
+table got 40% of six followers' capacity. Logins were tied to pooled connections, which caused several bugs.
+
+## Streams, not single requests
+
+| Option | Assessment |
+| --- | --- |
+| An id for each request, executed by a new service on the node | The node would need a second implementation of fairness, memory limits, rights, prefetching, snapshots and the order of writes. |
+| An id for each *stream*, which is an ordinary session without a socket | Chosen. All of that applies unchanged, and the router's rules for writes and snapshots keep their meaning. A client without a pipeline has one request per stream, so its id is a request id. |
+
+Only the second was built. Streams are reused, because creating a session takes a lock in the client registry. A frame of 16 bytes passes a stream to
+another user. A stream is closed to cancel its reads, and after a snapshot.
+
+A node reports how many bytes of a closed stream it has passed on for execution. So a write that crosses the stop of a primary is repeated, and is not indeterminate.
+The router passes no data to a link that is still connecting. Otherwise a write that it has withdrawn would execute once the link is established.
+
+A link stays on one reader thread, since moving it would require all its sessions to be idle. The router chooses among its links instead, and avoids one with a late reply.
+
+## Logins
+
+A cache of verified passwords in the router was rejected. It would answer a right password at once and a wrong one later, which defeats the node's
+limit on guesses. Forwarding `AUTH` on a link costs about as much as a read, so every `AUTH` still reaches a node.
+
+A handle only saves the login of each stream. When a node revokes one, the router logs in again, and the result decides. That replaced the comparison of
+login times between sessions and pooled connections.
+
+## CPU time
+
+Reads per second of the proxy's CPU time, with 500 connections, two followers and cached rows (`bench/run.py router-cost`), on a busy machine, in runs of 3 s:
+
+| Reads outstanding per connection | HAProxy | Router of 0.4.0 | Links |
+| --- | --- | --- | --- |
+| 1 | 26,800 to 26,900 | 24,800 to 29,300 | 52,700 to 53,900 |
+| 16 | 419,000 to 427,000 | 272,000 to 311,000 | 425,000 |
+| 1, with TLS on both sides | | 12,100 | 23,300 |
+
+At 10,000 reads/s all three take 50 to 60 µs per read, because each request wakes the thread and nothing is batched.
+
+The first version reached only 217,000 to 277,000 with pipelines, at a p99 of 95 to 176 ms. The loop received 64 KiB per socket and turn, and a link counted as one socket among 500.
+Replies queued in it, and the router took that delay for an overload of the followers. Subtracting the router's own turn from the delay did not help by itself. Receiving up to 1 MiB from a link did.
+
+## Overload
+
+Each thread limits its outstanding reads on a node once even the quickest reply of 10 ms was 1.5 ms late. The minimum ignores cold reads and single deep pipelines.
+These steps were tried in virtual time, with eight followers that serve half of the offered load:
+
+| Attempt | Result |
+| --- | --- |
+| The fleet counts as full when the choice of a node finds none with room | Nothing was refused, and the p99 was 9 s. Pipelines stay on their node, so under overload no choice is made. Now the limits are also sampled, and a pipeline drains to leave a full node. |
+| Overload is a growing number of outstanding reads | Dropped before measuring, since draining pipelines make it fluctuate. The growth of the clients' mean latency is used instead. A slow store also raises it, but then it levels off. |
+| The limit grows by an eighth in each interval without a queue | p99 of 51 to 58 ms. The limit of a node that was little used grew to 2,000, and then admitted a burst. A limit now grows only while it is half used. |
+| Final | All nine nodes serve their capacity, with a p99 of 3.8 ms. |
+
+With a hot table at 85% of the fleet's capacity, choosing the spare node by its weight gave a p99 of 54 ms. Near capacity every node has late reads, so weights fall by
+chance, and one node got everything. With the weight's influence limited to a factor of two, the p99 is 4.6 ms. With real processes, six followers behind links of 2 MB/s served
+584 reads/s of one table, and 557 reads/s of 200 tenants.
+
+## Pipelines with frequent commits
+
+If a reply goes backward, its repetition has a higher position, so the replies after it usually go backward too. Repeating less therefore saves little. The router repeats only
+the replies that are outdated by then, and prevents the rest: it stops dividing pipelines among nodes while over 0.5% of the reads go backward.
+
+## Checkpoint ids
+
+Keeping `checkpoint_id` monotonic refused reads while only an unreachable node had the newest checkpoint. Raising the id in the reply was tried, and dropped, because
+[it names a checkpoint that the node has not adopted](bug-router-names-unadopted-checkpoint.md). The promise is withdrawn for routers.
+
+## Size
+
+`src/router` did not shrink. The pool's rules for opening connections, the routing by checkpoint and the divided waits of snapshots are gone, but links, the limits, load shedding
+and monitoring are larger.
