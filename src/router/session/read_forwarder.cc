@@ -45,8 +45,8 @@ bool ReadForwarder::can_start_read() const {
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
   return balancer.is_active(node) &&
-         (is_pipeline_recent() ||
-          !(balancer.is_overloaded(node) || (node.is_at_limit() && balancer.find_spare_node(context_.get_time()))));
+         (is_pipeline_recent() || !(balancer.is_overloaded(node) ||
+                                    (node.is_at_limit() && balancer.find_spare_node(context_.get_time()) != nullptr)));
 }
 
 // Replies from different nodes can go backward, which is likely if one of them takes long or the position advances
