@@ -56,6 +56,10 @@ These steps were tried in virtual time, with eight followers that serve half of 
 | The limit grows by an eighth in each interval without a queue | p99 of 51 to 58 ms. The limit of a node that was little used grew to 2,000, and then admitted a burst. A limit now grows only while it is half used. |
 | Final | All nine nodes serve their capacity, with a p99 of 3.8 ms. |
 
+Real nodes behind links of 2 MB/s were offered 5,000 reads/s of 2 KB, against a capacity of 3,000. The first run refused nothing. Its replies came in bursts, so the start of the overload was
+probably missed, and a backlog of seconds grows by less than the required sixteenth per period. A rising latency above 1 s now counts too. In a second run, which limited only the router's
+connections, 2,489 reads were served in the sixth second with a median of 11 ms, and refusals took up to 42 ms. The backlog of the first second took four seconds to drain.
+
 With a hot table at 85% of the fleet's capacity, choosing the spare node by its weight gave a p99 of 54 ms. Near capacity every node has late reads, so weights fall by
 chance, and one node got everything. With the weight's influence limited to a factor of two, the p99 is 4.6 ms. With real processes, six followers behind links of 2 MB/s served
 584 reads/s of one table, and 557 reads/s of 200 tenants.

@@ -23,8 +23,11 @@ class OverloadControl {
   // Called ten times a second. A latency that levels off is that of the store, not an overload.
   void finish_period(bool is_fleet_full) {
     const Duration latency = std::exchange(total_latency_, {}) / std::max<int64_t>(std::exchange(reply_count_, 0), 1);
-    const bool has_grown = latency > previous_latency_ + previous_latency_ / 16;
+    // A long backlog grows by too small a share for the first comparison.
+    const bool has_grown =
+        latency > previous_latency_ + previous_latency_ / 16 || latency > std::max(kLongLatency, smoothed_latency_);
     previous_latency_ = latency;
+    smoothed_latency_ += (latency - smoothed_latency_) / 8;
     growth_count_ = is_fleet_full && has_grown ? growth_count_ + 1 : 0;
     if (growth_count_ >= kMinGrowthCount && remaining_period_count_ == 0) ++overload_index_;
     if (growth_count_ >= kMinGrowthCount || (std::exchange(has_refused_, false) && is_fleet_full)) {
@@ -48,6 +51,7 @@ class OverloadControl {
  private:
   static constexpr size_t kMinGrowthCount = 5;
   static constexpr size_t kOverloadPeriodCount = 10;
+  static constexpr Duration kLongLatency = 1s;
   static constexpr Duration kMaxStartDelay = 20ms;
   // Lets a tenant be four reads ahead of its share.
   static constexpr size_t kReadWorkBytes = 64 * kKiB;
@@ -57,6 +61,7 @@ class OverloadControl {
   Duration total_latency_{};
   int64_t reply_count_ = 0;
   Duration previous_latency_{};  // The mean of the last period.
+  Duration smoothed_latency_{};
   size_t growth_count_ = 0;
   size_t remaining_period_count_ = 0;
   bool has_refused_ = false;

@@ -370,7 +370,7 @@ void ReadForwarder::handle_stall(Upstream& upstream, Duration idle_time) {
       (class_index < kTimedClassCount && first->type == RequestType::kRead && first->attempt_count == 1 &&
        context_.get_time() - std::max(alternative->stall_times[class_index], alternative->overload_time) >
            kOverloadDuration &&
-       2 * alternative->outstanding_count <= node.outstanding_count);
+       2 * alternative->outstanding_count <= node.outstanding_count && !alternative->is_at_limit());
   if (!try_retry(*first, RetryCause::kStalled, is_isolated)) return;
   record_rare_branch("router repeated a stalled read");
   Upstream& replacement = acquire_upstream(*first, *alternative);

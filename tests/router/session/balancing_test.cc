@@ -240,6 +240,20 @@ TEST_F(RouterBalancingTest, ExcessLoadGoesToThePrimaryAndIsThenRefusedAtOnce) {
   EXPECT_EQ(run_reads(1s, [] {}, 500ms).failure_count, 0);
 }
 
+TEST(OverloadControlTest, LongBacklogThatGrowsSlowlyIsAnOverload) {
+  OverloadControl control;
+  OverloadControl::Client client;
+  for (size_t step = 1; step < 8; ++step) client.detector.record_arrival(kKiB << step, TimePoint(step * 20ms));
+  for (int period = 0; period < 10; ++period) {
+    if (period < 5) {
+      EXPECT_TRUE(control.try_admit_read(client, 1, true, 1s));
+    }
+    control.record_reply(3s + period * 10ms);
+    control.finish_period(true);
+  }
+  EXPECT_FALSE(control.try_admit_read(client, 1, true, 1s));
+}
+
 TEST_F(RouterBalancingTest, LatencyOfTheStoreIsNoOverload) {
   start_clients();
   get_latency_ = [&](const FakeNode&) { return 20ms + random_() % 200 * 1ms; };
