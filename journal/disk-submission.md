@@ -21,3 +21,19 @@ loop submits between callbacks, where it has no open read section and nothing on
 It inspects the reader every 10 ms while there are reads. A reader that is in the call but runnable has only lost its CPU, which is frequent at
 capacity, so the inspection reads the thread's state from `/proc`. After a call has slept, the standby thread makes the submissions of the next 5 s,
 as in 0.4.0. A device whose queue stays full thus stalls a reader for 11 ms in every 5 s.
+
+## Measurement
+
+The peak workload on one follower with four CPUs, 8 GiB of rows behind 1 GiB, three log nodes, 12 s on an idle 32-core machine; one run each. The baseline is the same
+commit with every submission on the other thread, connections accepted on the control thread, and unpaced fills.
+
+| | Baseline | Now |
+| --- | --- | --- |
+| Cores of the submitting threads; of the readers; both | 0.42; 2.81; 3.23 | 0.01; 3.19; 3.20 |
+| Reads/s served | 84,272 | 86,918 |
+| Failed reads | 32,978 | 0 |
+| p99, ms | Failed | 382 |
+| Median of first reads, ms | 3.4 | 2.5 |
+
+The expected gain was most of the 0.42 cores. It is about 4% per read, since the reader now does the submission itself. Both runs saturated their CPUs. Two attempts to
+compare capacities gave no pair of results; alone, the new version had 94,000 and 99,000 reads/s with 3 GiB behind 256 MiB.

@@ -74,3 +74,13 @@ a restart.
 
 The walk takes the tables with the most reads per byte first, which is the best use of a bounded memory. It also ends the probation of restored pages, which a full
 cache would otherwise evict before their first hit. The prewarmer now waits for the file, since it was fetching the same pages one by one.
+
+Index misses per read with 32 GiB of padded rows behind 512 MiB, at 3,000 reads/s; one run each:
+
+| | After 60 s of load | 2 s after a restart | 10 s after it |
+| --- | --- | --- | --- |
+| 0.4.0 | 0.031 | 0.031 | 0.028 |
+| With the walk | 0.001 | 0.000 | 0.000 |
+
+With 128 GiB behind 2 GiB and 40,000 reads/s on the idle machine, 102,591 pages loaded in 166 ms and no read failed once the node listened. The p99 of seconds 2 to 4 was
+763, 468 and 1.1 ms, so the target is still missed by a second. The device was the limit. That node had run for only 30 s, and had saved no hot set. A terabyte was not measured again.

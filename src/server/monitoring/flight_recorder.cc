@@ -46,7 +46,10 @@ class Interval {
     }
     // A saturated reader takes its completions late, so its disk seems slow.
     if (is_explained && cause != find_disk_cause()) return cause;
-    return lost_share > 1 - kSaturatedUtilization ? find_stall_cause() : SlowCause::kLoad;
+    // The node's own threads are part of its load.
+    const SlowCause competitor = find_stall_cause();
+    const bool is_external = competitor == SlowCause::kStealTime || competitor == SlowCause::kOtherProcesses;
+    return is_external && lost_share > 1 - kSaturatedUtilization ? competitor : SlowCause::kLoad;
   }
 
  private:

@@ -50,7 +50,7 @@ struct FlightSample {
     kReaderRunDelayUs,
     kStealUs,
     kMemoryStallUs,
-    kAdoptionCpuUs,  // With that of checkpoints.
+    kAdoptionCpuUs,  // Of all threads but the readers and the warm thread: mostly the log, adoption and checkpoints.
     kFillCpuUs,
     kFieldCount,
   };

@@ -73,9 +73,8 @@ bool FlightSampler::ReaderProbe::poll() {
   return false;
 }
 
-FlightSampler::FlightSampler(FlightRecorder& recorder, std::span<EventLoop> reader_loops,
-                             const BackgroundLoops& background)
-    : recorder_(recorder), adoption_(background.adoption), checkpoint_(background.checkpoint), warm_(background.warm) {
+FlightSampler::FlightSampler(FlightRecorder& recorder, std::span<EventLoop> reader_loops, EventLoop& warm_loop)
+    : recorder_(recorder), warm_(warm_loop) {
   for (EventLoop& loop : reader_loops) readers_.emplace_back(loop);
 }
 
@@ -105,15 +104,18 @@ FlightSample FlightSampler::take_sample(const NodeCondition& condition) const {
   for (const auto& [id, peer] : condition.status.peers.peers) values[kSlowPeerReads] += count_slow_events(peer.latency);
   values[kDiskWrittenBytes] = disk.written_bytes;
   values[kReaderCpuUs] = activity.reader_cpu_time / 1us;
+  values[kFillCpuUs] = warm_.read_cpu_us();
+  uint64_t attributed_cpu_us = values[kFillCpuUs];
   for (const ReaderProbe& reader : readers_) {
+    attributed_cpu_us += reader.accounts.read_cpu_us();
     values[kReaderStallUs] += reader.stall_us.get_value();
     values[kReaderSleepUs] += reader.sleep_us.get_value();
     values[kReaderRunDelayUs] += reader.accounts.read_run_delay_us();
   }
   values[kStealUs] = read_steal_us() * readers_.size();
   values[kMemoryStallUs] = read_memory_stall_us();
-  values[kAdoptionCpuUs] = adoption_.read_cpu_us() + checkpoint_.read_cpu_us();
-  values[kFillCpuUs] = warm_.read_cpu_us();
+  values[kAdoptionCpuUs] =
+      std::max<uint64_t>(read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) / 1us, attributed_cpu_us) - attributed_cpu_us;
   return sample;
 }
 

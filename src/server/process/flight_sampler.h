@@ -8,18 +8,11 @@
 
 namespace fstore {
 
-// The threads besides the readers that can take much CPU time.
-struct BackgroundLoops {
-  EventLoop& adoption;
-  EventLoop& checkpoint;
-  EventLoop& warm;
-};
-
 // Feeds the FlightRecorder from the node's counters, its threads and the kernel, and logs the slow seconds. It is
 // constructed before the loops run, and destroyed after they have stopped.
 class FlightSampler {
  public:
-  FlightSampler(FlightRecorder& recorder, std::span<EventLoop> reader_loops, const BackgroundLoops& background);
+  FlightSampler(FlightRecorder& recorder, std::span<EventLoop> reader_loops, EventLoop& warm_loop);
 
   // Called on the executor of INFO, several times a second.
   void observe_condition(const NodeCondition& condition);
@@ -60,8 +53,6 @@ class FlightSampler {
 
   FlightRecorder& recorder_;
   std::deque<ReaderProbe> readers_;
-  ThreadAccounts adoption_;
-  ThreadAccounts checkpoint_;
   ThreadAccounts warm_;
   TimePoint next_sample_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;

@@ -13,11 +13,11 @@ constexpr Duration kRejectionTimeout = 10s;
 
 }  // namespace
 
-Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const BackgroundLoops& background_loops,
+Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, EventLoop& warm_loop,
                  const NodeOptions& node_options, MetricsListener listener)
     : context_(context),
       events_(context.info, node_options.primary.checkpoint.interval),
-      flight_sampler_(context.info.flight_recorder, reader_loops, background_loops),
+      flight_sampler_(context.info.flight_recorder, reader_loops, warm_loop),
       server_(std::move(listener), loop_, *this) {
   context.info.executor = &loop_;
   context.info.advertised_address = node_options.advertise_address;

@@ -13,7 +13,7 @@ namespace fstore {
 // /healthz and /readyz. It is constructed before the node's loops run, and destroyed after they have stopped.
 class Monitor final : private MonitoringServer::Endpoints {
  public:
-  Monitor(ServerState& context, std::span<EventLoop> reader_loops, const BackgroundLoops& background_loops,
+  Monitor(ServerState& context, std::span<EventLoop> reader_loops, EventLoop& warm_loop,
           const NodeOptions& node_options, MetricsListener listener);
   ~Monitor() override { stop(); }
 

@@ -96,8 +96,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
                                               {list_executors(flush_loops_), list_executors(compaction_loops_)}});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
-  monitor_.emplace(server_->get_context(), reader_loops_, BackgroundLoops{adoption_loop_, checkpoint_loop_, warm_loop_},
-                   options.node, std::move(metrics_listener));
+  monitor_.emplace(server_->get_context(), reader_loops_, warm_loop_, options.node, std::move(metrics_listener));
   fetch_loop_.post(disable_wakeup_preemption);
   warm_loop_.post(disable_wakeup_preemption);
   adoption_loop_.post(lower_current_thread_priority_slightly);

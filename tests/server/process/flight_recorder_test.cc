@@ -59,6 +59,10 @@ TEST_F(FlightRecorderTest, SaturatedReadersAreAttributedToTheLoadUnlessTheyLostC
   EXPECT_EQ(add_second({{kSlowReads, 9000}, {kReaderCpuUs, 3'900'000}}), "load");
   EXPECT_EQ(add_second({{kSlowReads, 9000}, {kSlowDiskReads, 5000}, {kReaderCpuUs, 3'900'000}}), "load");
   EXPECT_EQ(add_second({{kSlowReads, 9000}, {kReaderCpuUs, 2'900'000}, {kStealUs, 1'000'000}}), "steal_time");
+  EXPECT_EQ(
+      add_second(
+          {{kSlowReads, 9000}, {kReaderCpuUs, 3'150'000}, {kReaderRunDelayUs, 800'000}, {kAdoptionCpuUs, 600'000}}),
+      "load");
   EXPECT_EQ(add_second({{kSlowReads, 9000}, {kReaderCpuUs, 1'000'000}}), "requests");
 }
 
