@@ -85,6 +85,7 @@ class Cluster:
         self.uses_log_nodes = False  # The first start_primary() then makes writes commit on three log nodes.
         self.default_node_options = DEFAULT_NODE_OPTIONS
         self.node_environment: dict[str, str] = {}
+        self.log_node_environment: dict[str, str] = {}
         self._store_kind = store_kind
         self._resources = ExitStack()
         self._store: Store | None = None
@@ -165,7 +166,8 @@ class Cluster:
         name = f"log-node-{port}"
         defaults = {"listen": format_address(port), "data_dir": self.directory / name, "zone": name, "busy_poll": "0s"}
         arguments = [self.binary, "log-node", *format_options(defaults | options)]
-        self.log_nodes.append(self.own_process(Node(port, arguments, self.directory / f"{name}.log", self._resources)))
+        node = Node(port, arguments, self.directory / f"{name}.log", self._resources, self.log_node_environment)
+        self.log_nodes.append(self.own_process(node))
         return self.log_nodes[-1]
 
     def start_log_node(self, **options: object) -> Node:
