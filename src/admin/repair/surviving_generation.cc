@@ -35,8 +35,6 @@ void add_members(const LogNodeInfos& infos, uint64_t database_id, RepairPlan& pl
     const auto state = info ? info->get_state(database_id, plan.generation, address) : quorum::GenerationState();
     const bool has_generation = state.status != quorum::GenerationStatus::kUnknown;
     addresses_by_rank.emplace(has_generation ? 0 : !info ? 1 : 2, address);
-    // A member erases batches only after a checkpoint has included them.
-    if (has_generation) plan.floor_batch.index = std::max(plan.floor_batch.index, state.first_index);
   }
   for (const auto& [rank, address] : addresses_by_rank) {
     if (plan.generation.members.size() < quorum::kMemberCount) plan.generation.members.push_back(address);

@@ -58,22 +58,62 @@ Task<Status> store_segments(Replica replica, LogSlot first_slot, std::vector<Joi
   co_return Status();
 }
 
+// Returns the number of batches that the member has trimmed, or 0 unless the store has them. The member itself cannot
+// tell a trimmed batch from a damaged one, but only a trim leaves it with no batch at all.
+Task<quorum::BatchIndex> count_trimmed_batches(Replica replica, quorum::MemberLink& link, quorum::GenerationId id) {
+  id = id.bind_to_member(link.get_address());
+  const TimePoint deadline = get_current_time() + kReportInterval;
+  Result<quorum::StateReply> reply = co_await link.send_request(quorum::Seal{id}, deadline);
+  if (!reply || reply->state.status == quorum::GenerationStatus::kUnknown) co_return 0;
+  const quorum::BatchIndex index = reply->state.first_index;
+  if (index == 0 || index == reply->state.end_index) co_return index;
+  reply = co_await link.send_request(quorum::Read{id, index}, deadline);
+  if (!reply || reply->batches.empty()) co_return 0;
+  const Result<Segment> batch = decode_segment(share_bytes(std::move(reply->batches.front())));
+  const std::shared_ptr<const Snapshot> snapshot = replica.engine.get_snapshot();
+  const bool follows_store = batch && snapshot &&
+                             batch->header.get_gap_start() <= replica.engine.get_stored_position() &&
+                             batch->header.slot.sequence <= snapshot->point.next_slot.sequence;
+  co_return follows_store ? index : 0;
+}
+
+Task<quorum::BatchIndex> count_trimmed_batches(Replica replica, quorum::MemberLinks& links,
+                                               const quorum::GenerationMembers& members) {
+  TaskGroup tasks;
+  std::deque<Future<quorum::BatchIndex>> counts;
+  for (const std::string& address : members.addresses) {
+    counts.push_back(tasks.spawn(count_trimmed_batches(replica, links.get_link(address), members.id)));
+  }
+  quorum::BatchIndex max_count = 0;
+  for (Future<quorum::BatchIndex>& count : counts) max_count = std::max(max_count, co_await count);
+  co_return max_count;
+}
+
 }  // namespace
 
 Task<std::vector<std::string>> read_generation_tail(Replica replica, quorum::MemberLinks& links, Root root) {
-  quorum::TailRecovery recovery(links, get_generation_members(root, replica.store.get_location()));
-  const quorum::BatchIndex first_index = root.floor_batch.get_index_in(root.generation);
+  const quorum::GenerationMembers members = get_generation_members(root, replica.store.get_location());
+  auto recovery = std::make_unique<quorum::TailRecovery>(links, members);
+  quorum::BatchIndex first_index = root.floor_batch.get_index_in(root.generation);
   while (true) {
     const bool is_loss_accepted = replica.roots.get_newest_root()->generation.is_loss_accepted;
-    const size_t received_count = recovery.get_received_batches().size();
-    Result<std::vector<std::string>> batches = co_await recovery.read_tail(
+    const size_t received_count = recovery->get_received_batches().size();
+    Result<std::vector<std::string>> batches = co_await recovery->read_tail(
         first_index, get_current_time() + (is_loss_accepted ? kAcceptedLossTimeout : kReportInterval));
     if (batches) co_return std::move(*batches);
-    if (recovery.get_received_batches().size() > received_count) continue;
+    if (recovery->get_received_batches().size() > received_count) continue;
+    // A root from a backup or a repair, or one that the store has rolled back, can be older than the last trim.
+    const quorum::BatchIndex trimmed_count = co_await count_trimmed_batches(replica, links, members);
+    if (trimmed_count > first_index + recovery->get_received_batches().size()) {
+      record_rare_branch("members have trimmed beyond the root");
+      first_index = trimmed_count;
+      recovery = std::make_unique<quorum::TailRecovery>(links, members);
+      continue;
+    }
     if (is_loss_accepted) {
       record_rare_branch("generation recovered with an accepted loss");
       spdlog::error("continuing with a possible loss of acknowledged writes: {}", batches.error().message);
-      co_return recovery.get_received_batches();
+      co_return recovery->get_received_batches();
     }
     replica.errors.report_error("reading the log nodes", batches.error());
   }

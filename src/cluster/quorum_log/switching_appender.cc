@@ -7,6 +7,7 @@
 
 #include "quorum/client/generation_probe.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore {
 namespace {
@@ -243,6 +244,8 @@ Task<> SwitchingAppender::switch_generation(quorum::GenerationMembers members) {
   }
   const std::optional<Root> root = co_await store_generation(generation);
   if (!root) co_return;
+  backup_.cancel_all();
+  backup_.spawn(back_up_root(*root));
 
   if (generation_appender_) generation_appender_->commit_all_batches();
   generation_appender_.reset();
@@ -287,6 +290,16 @@ Task<std::optional<Root>> SwitchingAppender::store_generation(LogGeneration gene
     record_rare_branch("switch repeated after another update of the root");
   }
   co_return std::nullopt;
+}
+
+// A root that is restored from an older backup would not name the members that have the last writes.
+Task<> SwitchingAppender::back_up_root(Root root) const {
+  for (Backoff backoff; !is_deposed(); co_await backoff.sleep()) {
+    const Status status = co_await store_root_backup(replica_.store, root);
+    if (status) co_return;
+    if (status.error().code != ErrorCode::kStoreFull)
+      replica_.errors.report_error("writing a backup of the root", status.error());
+  }
 }
 
 Task<> SwitchingAppender::wait_for_log_nodes() {

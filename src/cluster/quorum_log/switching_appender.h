@@ -51,6 +51,7 @@ class SwitchingAppender final : public LogAppender {
   Task<> switch_generation(quorum::GenerationMembers members);
   // Returns the stored root, or nothing if another node has taken over.
   Task<std::optional<Root>> store_generation(LogGeneration generation);
+  [[nodiscard]] Task<> back_up_root(Root root) const;
 
   // These run while log nodes are or were configured.
   Task<> wait_for_log_nodes();
@@ -85,6 +86,7 @@ class SwitchingAppender final : public LogAppender {
   TimePoint opening_time_ = kDistantPast;  // No generation is opened before it.
   Signal changed_;
   Signal switched_;
+  TaskGroup backup_;
   TaskGroup tasks_;
 };
 
