@@ -21,6 +21,9 @@ class Edit(NamedTuple):
     replacement: str
 
 
+GENERATION = "quorum/member/stored_generation.cc"
+RECOVERY = "quorum/client/tail_recovery.cc"
+SWITCHES = "cluster/quorum_log/switching_appender.cc"
 MUTATIONS: dict[str, list[Edit]] = {
     # The new term reaches the store only with the first checkpoint, so only a higher term deposes the candidate.
     "term-in-root": [
@@ -93,6 +96,66 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (found == entries_.end() || !prefix.segment_slots.empty()) break;",
         )
     ],
+    "quorum-sync": [
+        Edit(
+            GENERATION,
+            "is_writing_ = true;",
+            "is_writing_ = true; if (on_sync_) state_.end_index = frame.get_end_index(), on_sync_();",
+        )
+    ],
+    "quorum-size": [Edit("quorum/client/generation_writer.cc", "synced_counts[kQuorumSize - 1]", "synced_counts[0]")],
+    "quorum-restart-seals": [
+        Edit(GENERATION, "GenerationStatus::kRestarted", "GenerationStatus::kOpen"),
+        Edit(GENERATION, "is_sealed_(true) {", "is_sealed_(false) { next_index_ = state_.end_index;"),
+    ],
+    "quorum-old-disk": [Edit(RECOVERY, "intact_count += status ==", "intact_count += status >=")],
+    "quorum-unknown": [Edit(RECOVERY, "intact_count + 1 >=", "intact_count + unknown_count + 1 >=")],
+    "quorum-recovery-size": [Edit(RECOVERY, "intact_count + 1 >=", "intact_count + 2 >=")],
+    "quorum-silent-member": [Edit(RECOVERY, "intact_count + 1 >=", "intact_count >=")],
+    # A candidate reads the members without stopping them.
+    "quorum-seal": [
+        Edit(GENERATION, "  seal();\n  std::vector", "  std::vector"),
+        Edit(RECOVERY, "Seal{id}", "Probe{id}"),
+        Edit(RECOVERY, "intact_count += status ==", "intact_count += status <="),
+        Edit(RECOVERY, "lacking_count += status ==", "lacking_count += status <="),
+    ],
+    "quorum-create-names-process": [
+        Edit("quorum/member/log_member.cc", "request.process_id == options_.process_id && ", "")
+    ],
+    "quorum-tombstone": [Edit("quorum/member/log_member.cc", " && !tombstones_.contains(id)", "")],
+    "quorum-tail": [
+        Edit(
+            "cluster/quorum_log/generation_recovery.cc",
+            'record_rare_branch("tail of a generation stored")',
+            "segments->pop_back()",
+        )
+    ],
+    "quorum-term-confirmation": [
+        Edit(SWITCHES, "if (co_await quorum::confirm", "if (deadline != kNoDeadline || co_await quorum::confirm")
+    ],
+    "quorum-store-is-no-proof": [Edit("cluster/replication/follower.cc", "if (log_end.is_proof) ", "")],
+    "quorum-switch-stores-batches": [Edit(SWITCHES, "co_await generation_appender_->store_all_batches();", "")],
+    "quorum-switch-stops-proofs": [Edit(SWITCHES, "if (!pause_time_) {", "if (generation_appender_) {")],
+    "quorum-upload-only-committed": [
+        Edit("cluster/quorum_log/segment_archiver.cc", " || entry.end_batch_count > released_count_", "")
+    ],
+    "quorum-checkpoint-waits": [
+        Edit("cluster/checkpoint/stored_cuts.h", "stored_sequence_ >= sequence", "sequence > 0")
+    ],
+    "quorum-trim": [Edit(SWITCHES, "bind_to_member(address), index}", "bind_to_member(address), index + 1}")],
+    "quorum-trimmed-batches": [
+        Edit(
+            "cluster/quorum_log/generation_recovery.cc",
+            "std::max(max_count, co_await count)",
+            "std::min(max_count, co_await count)",
+        )
+    ],
+    "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(*root));", "")],
+    "quorum-later-generation": [
+        Edit("quorum/client/generation_lifecycle.cc", "id.term > term", "term == 0"),
+        Edit(SWITCHES, " || is_deposed();", ";"),
+    ],
+    "quorum-duplicate": [Edit("cluster/primary/takeover.cc", "root.log_nodes = {};", "")],
     "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
     "cached-row-checkpoint": [Edit("cache/memory/page_cache.cc", " && row.get_checkpoint_id() <= checkpoint_id", "")],
     "cached-row-restart": [Edit("cache/memory/page_cache.cc", "if (!is_continuous) min_row", "if (false) min_row")],
@@ -218,8 +281,15 @@ MUTATIONS: dict[str, list[Edit]] = {
     "history-renamed-table": [Edit("storage/metadata/past_tables.cc", "skipped_tables_.insert(table);", "")],
 }
 
-# Without one of these, a second defense stops the nodes, although the fault model says that they go on.
-LIVENESS_MUTATIONS = {"seal-implied-by-next-term", "outdated-root", "root-succession"}
+# Without one of these, the nodes stop or wait, although the fault model says that they go on.
+LIVENESS_MUTATIONS = {
+    "seal-implied-by-next-term",
+    "outdated-root",
+    "root-succession",
+    "quorum-silent-member",
+    "quorum-trimmed-batches",
+    "quorum-root-backup",
+}
 
 READS = "router/session/read_forwarder.cc"
 RETRIES = "router/session/retry_policy.cc"

@@ -82,8 +82,14 @@ Task<Status> BackupClient::run_purge(bool awaits_deletions) {
     return send_purge_request(primaries.empty() ? nullptr : random_.draw_element(primaries), std::move(request));
   };
   const Term first_term = store_.get_root().term;
-  const Position position = store_.get_stored_positions().get_highest_position();
-  const Result<purge::RewriteSummary> summary = co_await purge::rewrite_database(source_, call_primary, options);
+  // A node applies every write before it acknowledges it.
+  Position position = store_.get_stored_positions().get_highest_position();
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.is_serving()) position = std::max(position, node.get_node().get_engine().get_snapshot()->point.position);
+  }
+  const auto read_position = [this] { return read_latest_position(random_.draw_element(cluster_.get_nodes())); };
+  const Result<purge::RewriteSummary> summary =
+      co_await purge::rewrite_database(source_, call_primary, options, read_position);
   FSTORE_CO_RETURN_IF_ERROR(summary);
   if (summary->first_checkpoint.point.position < position) {
     verdict_.report_violation("purge", "it ends before position {}", position);

@@ -41,19 +41,25 @@ Response Cluster::run_command(ClientConnection& connection, const CommandLine& c
   return scheduler_.wait_for_future(connection.send_command(command));
 }
 
-Task<> Cluster::set_log_nodes(std::vector<std::string> addresses) {
-  spdlog::info("the operator chooses the log nodes {}", addresses);
+Task<> Cluster::update_root(std::function<void(Root&)> change) {
   MemoryObjectStore store(bucket_, 10ms);
   ErrorReporter errors;
   RootTracker roots(store, errors);
   for (bool is_stored = false; !is_stored;) {
     const StoredRoot stored = (co_await roots.read_root()).value();
     Root root = stored.root;
+    change(root);
+    is_stored = (co_await roots.replace_root(stored, std::move(root))).has_value();
+  }
+}
+
+Task<> Cluster::set_log_nodes(std::vector<std::string> addresses) {
+  spdlog::info("the operator chooses the log nodes {}", addresses);
+  co_await update_root([&](Root& root) {
     std::vector<std::string>& former_addresses = root.log_nodes.former_addresses;
     std::ranges::copy(std::exchange(root.log_nodes.addresses, addresses), std::back_inserter(former_addresses));
     std::erase_if(former_addresses, [&](const std::string& address) { return std::ranges::count(addresses, address); });
-    is_stored = (co_await roots.replace_root(stored, std::move(root))).has_value();
-  }
+  });
 }
 
 void Cluster::isolate_node(size_t index) {

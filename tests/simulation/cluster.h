@@ -35,6 +35,8 @@ class Cluster {
   // Runs until the reply arrives. Aborts on a timeout.
   Response run_command(ClientConnection& connection, const CommandLine& command);
 
+  // Changes the root as a tool does. `change` may be called repeatedly.
+  Task<> update_root(std::function<void(Root&)> change);
   // Names the log nodes in the root, as `fstore log --nodes` does. Without `addresses`, writes commit in the store.
   // Requires a root of stored format 5.
   Task<> set_log_nodes(std::vector<std::string> addresses);

@@ -20,6 +20,9 @@ uint64_t HistoryAuditor::find_window_start(const Root& root, uint64_t time_ms) c
 
 void HistoryAuditor::observe_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
+  for (const RecordTime& batch : header.earlier_times) {
+    positions_[batch.time_ms] = header.previous_position + batch.end_index;
+  }
   positions_[header.time_ms] = header.previous_position + segment.records.size();
   sequences_[get_log_key(header.slot)] = header.slot.sequence;
   for (const LogRecord& record : segment.records) {

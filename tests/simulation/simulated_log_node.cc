@@ -55,10 +55,20 @@ void SimulatedLogNode::start_process() {
   FSTORE_CHECK(scheduler_.run_until([this] { return is_listening_; }, 1h));
 }
 
-void SimulatedLogNode::restart_with_disk(std::optional<std::string> bytes) {
+void SimulatedLogNode::restart_process() {
   lose_power();
-  if (bytes) disk.bytes = std::move(*bytes);
   start_process();
+}
+
+void SimulatedLogNode::restart_with_disk(std::string bytes) {
+  replace_disk(std::move(bytes));
+  start_process();
+}
+
+void SimulatedLogNode::replace_disk(std::string bytes) {
+  lose_power();
+  disk.bytes = std::move(bytes);
+  launch_process();
 }
 
 void SimulatedLogNode::lose_power() {

@@ -8,6 +8,9 @@
 
 namespace fstore::simulation {
 
+// docs/guarantees.md promises that a healthy store has a write this long after its commit on log nodes.
+inline constexpr Duration kMaxUploadDelay = 1s;
+
 // A machine that runs one production LogMember at a time. Only its disk survives a power loss.
 class SimulatedLogNode {
  public:
@@ -19,8 +22,10 @@ class SimulatedLogNode {
   void launch_process();
   // These three run the scheduler until the process listens, so no task may call them.
   void start_process();
-  void restart_process() { restart_with_disk(std::nullopt); }
-  void restart_with_disk(std::optional<std::string> bytes);
+  void restart_process();
+  void restart_with_disk(std::string bytes);
+  // Launches a process after a power loss, with `bytes` on its disk.
+  void replace_disk(std::string bytes);
   // Does nothing if no process runs. Peers see their connections close, unless those were silenced before.
   void lose_power();
 

@@ -178,7 +178,8 @@ TEST(SimulationTest, SeedsWithDamagePassAndReachTheirRareBranches) {
     EXPECT_EQ(run_damage_simulation(seed).digest, result.digest) << "seed " << seed;
   }
   for (const char* branch : {"lost segment restored from a node", "repair discards writes", "repair keeps all writes",
-                             "token of a lost write refused"}) {
+                             "token of a lost write refused", "generation recovered with an accepted loss",
+                             "members have trimmed beyond the root"}) {
     EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
   }
 }

@@ -3,11 +3,12 @@
 namespace fstore::simulation {
 namespace {
 
-ClusterOptions draw_options(Random& random) {
+ClusterOptions draw_options(Random& random, bool has_log_nodes) {
   using enum StartupRole;
   ClusterOptions options{.roles = {kPrimary, kPromotableFollower, random.draw_value({kPromotableFollower, kFollower})},
                          .listing_page_size = random.draw_scaled(8, 1000),
-                         .seed = random.draw_seed()};
+                         .seed = random.draw_seed(),
+                         .log_node_count = has_log_nodes ? quorum::kMemberCount : 0};
   options.node.memory_cache_bytes = random.draw_scaled(16 * kKiB, kMiB);
   options.node.new_database_history_window = random.draw_value<Duration>({0s, 0s, 2s, 1h});
   CheckpointOptions& checkpoint = options.node.primary.checkpoint;
@@ -21,9 +22,9 @@ ClusterOptions draw_options(Random& random) {
 
 }  // namespace
 
-DamageContext::DamageContext(uint64_t seed)
+DamageContext::DamageContext(uint64_t seed, bool has_log_nodes)
     : random(seed),
-      options(draw_options(random)),
+      options(draw_options(random, has_log_nodes)),
       cluster(options),
       scope(cluster.get_executor()),
       store_faults(cluster.get_executor(), random.draw_seed()),
@@ -35,6 +36,11 @@ Task<size_t> DamageContext::wait_for_primary() {
     if (&cluster.get_node(index) != cluster.find_primary()) continue;
     if (co_await ledger.write_row(index)) co_return index;
   }
+}
+
+Position DamageContext::find_stored_position() const {
+  if (options.log_node_count == 0) return ledger.get_highest_position();
+  return ledger.find_position_before(get_current_time() - kMaxUploadDelay);
 }
 
 void DamageContext::stop_nodes() {

@@ -14,7 +14,7 @@ enum class Remedy : uint8_t { kNone, kRestart, kRepair };
 
 // The state that a run shares with its fault.
 struct DamageContext {
-  explicit DamageContext(uint64_t seed);
+  DamageContext(uint64_t seed, bool has_log_nodes);
 
   MemoryBucket& get_bucket() { return cluster.get_bucket(); }
   // The last root that a node or a repair has stored.
@@ -22,6 +22,8 @@ struct DamageContext {
   size_t draw_node() { return random.draw_integer(0, cluster.get_nodes().size() - 1); }
   // Returns the index of the primary once it has acknowledged a write.
   Task<size_t> wait_for_primary();
+  // The store has every acknowledged write up to this position.
+  [[nodiscard]] Position find_stored_position() const;
   void stop_nodes();
   void start_nodes();
   // Deletes, truncates or corrupts the object, and keeps its body in `lost_objects`.
@@ -37,6 +39,7 @@ struct DamageContext {
   std::vector<Root> roots;  // In the order of their versions.
   StoredBodies lost_objects;
   Remedy remedy = Remedy::kNone;
+  bool may_accept_loss = false;  // The operator may also have to run `fstore log --recover`.
 };
 
 // Each fault starts in a healthy cluster under load, sets `remedy`, and may leave nodes stopped.
@@ -53,6 +56,9 @@ Task<> damage_manifest(DamageContext& context);
 Task<> damage_pack(DamageContext& context);
 Task<> damage_unpublished_checkpoint(DamageContext& context);
 Task<> make_object_undeliverable(DamageContext& context);
+// log_node_faults.cc
+Task<> lose_log_disks(DamageContext& context);
+Task<> lose_log_disks_after_shutdown(DamageContext& context);
 // rollback_fault.cc
 Task<> roll_back_store(DamageContext& context);
 

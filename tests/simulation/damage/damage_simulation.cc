@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "admin/repair/repair_plan.h"
+#include "admin/repair/surviving_generation.h"
 #include "runtime/base/coverage.h"
 #include "simulation/damage/damage_context.h"
 #include "simulation/run_observer.h"
@@ -19,17 +19,21 @@ constexpr Duration kRunTimeout = 10min;
 struct DamageFault {
   std::string_view name;
   Task<> (*inject)(DamageContext&);
+  bool requires_log_nodes = false;
 };
-constexpr auto kFaults = std::to_array<DamageFault>({{"lost seal", lose_seal},
-                                                     {"lost last segments", lose_last_segments},
-                                                     {"damaged segment", damage_earlier_segment},
-                                                     {"late root update", apply_late_root_update},
-                                                     {"damaged root", damage_root},
-                                                     {"damaged manifest", damage_manifest},
-                                                     {"damaged pack", damage_pack},
-                                                     {"damaged unpublished checkpoint", damage_unpublished_checkpoint},
-                                                     {"undeliverable object", make_object_undeliverable},
-                                                     {"rollback", roll_back_store}});
+constexpr auto kFaults =
+    std::to_array<DamageFault>({{"lost seal", lose_seal},
+                                {"lost last segments", lose_last_segments},
+                                {"damaged segment", damage_earlier_segment},
+                                {"late root update", apply_late_root_update},
+                                {"damaged root", damage_root},
+                                {"damaged manifest", damage_manifest},
+                                {"damaged pack", damage_pack},
+                                {"damaged unpublished checkpoint", damage_unpublished_checkpoint},
+                                {"undeliverable object", make_object_undeliverable},
+                                {"rollback", roll_back_store},
+                                {"lost log disks", lose_log_disks, true},
+                                {"lost log disks after a shutdown", lose_log_disks_after_shutdown, true}});
 
 // Term 0 holds only probes.
 bool is_data_key(const std::string& key) {
@@ -40,7 +44,8 @@ bool is_data_key(const std::string& key) {
 // Runs the clients, one fault, and an operator who does no more than the fault's remedy.
 class DamageSimulation final : private DamageContext {
  public:
-  explicit DamageSimulation(uint64_t seed) : DamageContext(seed), fault_(kFaults[seed % kFaults.size()]) {
+  DamageSimulation(uint64_t seed, const DamageFault& fault)
+      : DamageContext(seed, fault.requires_log_nodes || seed / kFaults.size() % 2 == 1), fault_(fault) {
     get_bucket().set_observer([this](const std::string& key, const SharedBytes& /*previous*/, const SharedBytes& body) {
       observe_change(key, body);
     });
@@ -65,7 +70,9 @@ class DamageSimulation final : private DamageContext {
     if (!status) verdict.report_violation("liveness", "{}", status.error().message);
     SimulationResult result{verdict.get_violation(), scheduler.get_step_count() ^ ledger.get_highest_position(),
                             observer_.get_branch_counts()};
-    if (result.violation) result.violation->message += fmt::format(" (--scenario damage: {})", fault_.name);
+    if (result.violation)
+      result.violation->message +=
+          fmt::format(" (--scenario damage: {}{})", fault_.name, options.log_node_count > 0 ? ", with log nodes" : "");
     return result;
   }
 
@@ -75,7 +82,8 @@ class DamageSimulation final : private DamageContext {
     if (key != kRootKey || !body) return;
     const Result<Root> root = decode_object<Root>(*body);
     if (!root) return;
-    spdlog::debug("root version {}: term {}, checkpoint {}", root->version, root->term, root->checkpoint.id);
+    spdlog::debug("root version {}: term {}, checkpoint {}, generation {}", root->version, root->term,
+                  root->checkpoint.id, root->generation.serial);
     if (roots.empty() || root->version > get_root().version) roots.push_back(*root);
   }
 
@@ -115,6 +123,12 @@ class DamageSimulation final : private DamageContext {
     start_nodes();
     TaskGroup clients;
     clients.spawn(run_clients());
+    if (options.log_node_count > 0) {
+      co_await wait_for_primary();
+      std::vector<std::string> addresses;
+      for (const SimulatedLogNode& node : cluster.get_log_nodes()) addresses.push_back(node.address);
+      co_await cluster.set_log_nodes(std::move(addresses));
+    }
     for (size_t count = random.draw_integer(0, 2); count > 0; --count) {
       co_await sleep_for(random.draw_duration(100ms, 2s));
       cluster.get_node(co_await wait_for_primary()).restart();
@@ -137,6 +151,11 @@ class DamageSimulation final : private DamageContext {
   }
 
   Task<Status> recover_cluster() {
+    if (std::exchange(may_accept_loss, false) && options.log_node_count > 0) {
+      if (co_await wait_for_recovery(kRepairDelay)) co_return Status();
+      record_rare_branch("loss of log nodes accepted");
+      co_await cluster.update_root([](Root& root) { root.generation.is_loss_accepted = true; });
+    }
     if (remedy == Remedy::kRepair) {
       if (co_await wait_for_recovery(kRepairDelay)) co_return Status();
       FSTORE_CO_RETURN_IF_ERROR(co_await repair_store());
@@ -164,6 +183,10 @@ class DamageSimulation final : private DamageContext {
     } else {
       FSTORE_CO_RETURN_IF_ERROR(plan);
       if (plan->problems.empty()) co_return make_error(ErrorCode::kUnavailable, "the repair finds no problem");
+      LogNodeInfos infos;
+      for (const SimulatedLogNode& node : cluster.get_log_nodes())
+        infos.emplace(node.address, LogNodeInfo{node.member->describe_member()});
+      repair::plan_generation(infos, store.get_location(), *plan);
       spdlog::info("repair: {}", plan->problems.front());
       record_rare_branch(plan->may_lose_data() ? "repair discards writes" : "repair keeps all writes");
       if (plan->may_lose_data() && !lost_objects.empty()) ledger.allow_loss_after(plan->state.log.end_position);
@@ -203,7 +226,7 @@ class DamageSimulation final : private DamageContext {
 
 SimulationResult run_damage_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
   spdlog::set_level(log_level);
-  return DamageSimulation(seed).run();
+  return DamageSimulation(seed, kFaults[seed % kFaults.size()]).run();
 }
 
 }  // namespace fstore::simulation

@@ -72,12 +72,15 @@ Task<> lose_last_segments(DamageContext& context) {
 // A later segment shows that the damaged one was stored.
 Task<> damage_earlier_segment(DamageContext& context) {
   std::vector<SegmentHeader> headers;
+  // With log nodes, the log may otherwise never have two segments after the checkpoint.
+  context.store_faults.add_window({.end_time = kNoDeadline, .operation = StoreOperation::kPut, .key_prefix = "packs/"});
   while (headers.empty()) {
     co_await context.wait_for_primary();
     headers = list_tail_segments(context);
     const uint64_t end = headers.empty() ? 0 : headers.back().slot.sequence - headers.back().in_flight_count;
     std::erase_if(headers, [&](const SegmentHeader& header) { return header.slot.sequence >= end; });
   }
+  context.store_faults.clear_windows();
   context.remedy = Remedy::kRepair;
   context.damage_object(get_log_key(context.random.draw_element(headers).slot));
   if (context.random.draw_chance(0.7)) context.stop_nodes();

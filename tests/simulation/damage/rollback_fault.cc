@@ -7,7 +7,8 @@ Task<> roll_back_store(DamageContext& context) {
   MemoryBucket& bucket = context.get_bucket();
   StoredBodies objects;
   for (const std::string& key : bucket.get_keys()) objects[key] = bucket.get_object({key})->body;
-  const Position position = context.ledger.get_highest_position();
+  const Position position = context.find_stored_position();
+  context.may_accept_loss = true;
   for (size_t count = context.random.draw_integer(0, 2); count > 0; --count) {
     context.cluster.get_node(co_await context.wait_for_primary()).restart();
   }

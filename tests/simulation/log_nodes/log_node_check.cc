@@ -5,15 +5,12 @@
 #include <algorithm>
 
 #include "runtime/base/coverage.h"
-#include "simulation/log_nodes/log_node_faults.h"
 
 namespace fstore::simulation {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRecoveryTimeout = 90s;
-// The promise of docs/guarantees.md.
-constexpr Duration kMaxUploadDelay = 1s;
 
 Status add_context(const Status& status, std::string_view situation) {
   return status ? status : make_error(status.error().code, "{}: {}", situation, status.error().message);
@@ -64,8 +61,8 @@ Task<Status> LogNodeCheck::check_steady_state() {
 
 Task<Status> LogNodeCheck::check_availability() {
   if (list_members().size() < quorum::kMemberCount) co_return Status();
-  const auto check =
-      random_.draw_value({&LogNodeCheck::lose_one_member, &LogNodeCheck::lose_quorum, &LogNodeCheck::cut_off_store});
+  const auto check = random_.draw_value({&LogNodeCheck::lose_one_member, &LogNodeCheck::lose_quorum,
+                                         &LogNodeCheck::cut_off_store, &LogNodeCheck::depose_primary});
   co_return co_await (this->*check)();
 }
 
@@ -102,7 +99,7 @@ Task<Status> LogNodeCheck::lose_quorum() {
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_commit("after the loss of two log nodes"));
   record_rare_branch("store commit after the loss of two log nodes");
-  for (SimulatedLogNode* member : members) LogNodeFaults::replace_disk(*member, "");
+  for (SimulatedLogNode* member : members) member->replace_disk("");
   co_return Status();
 }
 
@@ -115,6 +112,49 @@ Task<Status> LogNodeCheck::cut_off_store() {
   record_rare_branch("commits and fresh reads during an outage of the store");
   faults_.get_store_faults().clear_windows();
   co_return Status();
+}
+
+// The deposed primary reaches only the log nodes, for longer than the interval of its deletions. The history's checker
+// judges its replies.
+Task<Status> LogNodeCheck::depose_primary() {
+  const auto is_candidate = [](SimulatedNode& node) { return node.is_running() && node.get_options().is_promotable(); };
+  const std::optional<size_t> index = cluster_.find_primary_index();
+  if (!index || std::ranges::count_if(cluster_.get_nodes(), is_candidate) < 2) co_return Status();
+  if (cluster_.get_log_nodes().size() >= quorum::kMemberCount + quorum::kQuorumSize)
+    co_await start_unconfirmed_switch(*index);
+  faults_.get_store_faults().add_window({.end_time = kNoDeadline, .node_index = index});
+  cluster_.isolate_node(*index);
+  for (int count = 0; count < 15; ++count) {
+    co_await sleep_for(500ms);
+    if (cluster_.find_primary_index() != index && co_await workload_.commit_write(get_current_time())) {
+      record_rare_branch("commit beside a deposed primary that reaches the log nodes");
+    }
+    workload_.open_connection(*index).send_request({.type = Request::Type::kList, .limit = 1000, .is_latest = true});
+  }
+  faults_.get_store_faults().clear_windows();
+  cluster_.get_network().unblock_all_links();
+  co_return Status();
+}
+
+// No successor can delete the old generation, so its members go on reporting it as open.
+Task<> LogNodeCheck::start_unconfirmed_switch(size_t primary_index) {
+  constexpr Duration kReplyDelay = 8s;
+  const LogGeneration generation = store_.get_root().generation;
+  std::vector<std::string> addresses;
+  for (const SimulatedLogNode& node : cluster_.get_log_nodes()) {
+    if (std::ranges::count(generation.members, node.address) == 0) addresses.push_back(node.address);
+  }
+  addresses.resize(quorum::kMemberCount, generation.members.front());
+  for (const std::string& member : std::span(generation.members).subspan(1)) {
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (&node != &cluster_.get_node(primary_index)) cluster_.get_network().block_link(node.get_address(), member);
+    }
+  }
+  const TimePoint deadline = get_current_time() + kReplyDelay;
+  faults_.get_store_faults().add_window({StoreFaultKind::kStalledResponse, deadline, primary_index,
+                                         StoreOperation::kPut, std::string(kRootKey), 1, kReplyDelay, kReplyDelay});
+  co_await cluster_.set_log_nodes(std::move(addresses));
+  while (store_.get_root().generation == generation && get_current_time() < deadline) co_await sleep_for(kPollInterval);
 }
 
 Task<Status> LogNodeCheck::check_requests_succeed(std::string_view situation) {

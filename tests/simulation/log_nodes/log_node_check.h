@@ -21,6 +21,9 @@ class LogNodeCheck {
   Task<Status> lose_one_member();
   Task<Status> lose_quorum();
   Task<Status> cut_off_store();
+  Task<Status> depose_primary();
+  // Returns once the root names a generation on other log nodes, while the primary still waits for that reply.
+  Task<> start_unconfirmed_switch(size_t primary_index);
   // Fails unless one write, and then a LATEST read on each node, succeed at the first attempt.
   Task<Status> check_requests_succeed(std::string_view situation);
   Task<Status> wait_for_commit(std::string_view situation);

@@ -27,7 +27,7 @@ LogNodeFaults::LogNodeFaults(Cluster& cluster, StoreAuditor& store, MemberAudito
     node.disk.latency = healthy_disk_latency_;
     // A small disk fills up whenever checkpoints are late.
     node.capacity_bytes = (random_.draw_chance(0.15) ? random_.draw_scaled(8, 64) : 128) * quorum::kBlockBytes;
-    replace_disk(node, "");
+    node.replace_disk("");
   }
 }
 
@@ -158,7 +158,7 @@ Task<> LogNodeFaults::degrade_disk() {
   if (random_.draw_chance(0.2) && members_.try_reserve_disk_fault(node.address)) {
     spdlog::info("fault: {} restarts on a new, full file system", node.address);
     node.disk.file_system_bytes = 0;
-    replace_disk(node, "");
+    node.replace_disk("");
   }
   co_await sleep_for(duration);
   node.disk.latency = healthy_disk_latency_;
@@ -178,9 +178,9 @@ void LogNodeFaults::damage_disk(SimulatedLogNode& node, std::string old_image) {
   const std::string_view kind = random_.draw_value<std::string_view>({"empty", "old", "old", "cloned", "corrupt"});
   spdlog::info("fault: the disk of {} is {}", node.address, kind);
   record_rare_branch("log disk damaged");
-  if (kind == "empty") return replace_disk(node, "");
-  if (kind == "old") return replace_disk(node, std::move(old_image));
-  if (kind == "cloned") return replace_disk(node, random_.draw_element(cluster_.get_log_nodes()).disk.bytes);
+  if (kind == "empty") return node.replace_disk("");
+  if (kind == "old") return node.replace_disk(std::move(old_image));
+  if (kind == "cloned") return node.replace_disk(random_.draw_element(cluster_.get_log_nodes()).disk.bytes);
   flip_bits(node.disk.bytes);
   if (random_.draw_chance(0.5)) node.lose_power();
   node.launch_process();
@@ -288,12 +288,6 @@ Task<> LogNodeFaults::interrupt_switch() {
   if (random_.draw_chance(0.3)) tasks_.spawn(crash_log_node());
   if (random_.draw_chance(0.4)) node_faults_.promote_other_node(index);
   if (random_.draw_chance(0.3)) co_await node_faults_.crash_node(index);
-}
-
-void LogNodeFaults::replace_disk(SimulatedLogNode& node, std::string bytes) {
-  node.lose_power();
-  node.disk.bytes = std::move(bytes);
-  node.launch_process();
 }
 
 void LogNodeFaults::cut_power(SimulatedLogNode& node) {

@@ -14,8 +14,6 @@ class LogNodeFaults {
   void start_faults();
   // Ends all faults, and starts all log nodes.
   void stop_faults();
-  // Restarts the log node after a power loss, with `bytes` on its disk.
-  static void replace_disk(SimulatedLogNode& node, std::string bytes);
 
  private:
   using Fault = Task<> (LogNodeFaults::*)();

@@ -84,7 +84,7 @@ void MemberAuditor::observe(const std::string& address, const quorum::Delete& re
   const GenerationName name = get_name(request.generation);
   Generation& generation = generations_[name];
   // Another disk's clone has the generation under the other address.
-  if (request.generation.address_hash != compute_hash(address)) return;
+  if (request.generation != request.generation.bind_to_member(address)) return;
   generation.is_deleted = true;
   const bool is_member = std::ranges::count(store_.get_root().generation.members, address) > 0;
   if (is_in_root(name) && is_member) {
@@ -97,10 +97,19 @@ void MemberAuditor::observe(const std::string& address, const quorum::StateReply
   using enum quorum::GenerationStatus;
   const quorum::GenerationState& state = reply.state;
   if (!reply.batches.empty()) record_rare_branch("batches read from a log node");
-  if (state.status != kOpen && state.status != kSealed) return;
   Generation& generation = generations_[get_name(state.id)];
+  // A generation is also unknown before its creation, and under the address of a clone's original.
+  if (state.status == kUnknown &&
+      (!generation.statuses.contains(address) || state.id != state.id.bind_to_member(address)))
+    return;
+  quorum::GenerationStatus& status = generation.statuses.try_emplace(address, state.status).first->second;
+  if (std::exchange(status, state.status) != kOpen && state.status == kOpen) {
+    store_.get_verdict().report_violation("reopened-generation", "{} opens generation {} again", address,
+                                          state.id.to_string());
+  }
+  if (state.status != kOpen && state.status != kSealed) return;
   generation.synced_counts[address] = std::max(generation.synced_counts[address], state.end_index);
-  const auto has_next_batch = [&](const auto& entry) { return entry.second > generation.committed_count; };
+  const auto has_next_batch = [&](const auto& member) { return member.second > generation.committed_count; };
   while (std::cmp_greater_equal(std::ranges::count_if(generation.synced_counts, has_next_batch), quorum::kQuorumSize)) {
     spdlog::debug("batch {} of generation {} is on two members", generation.committed_count, state.id.to_string());
     record_rare_branch("batch committed on log nodes");

@@ -28,6 +28,7 @@ class MemberAuditor {
     std::vector<SharedBytes> batches;
     std::map<std::string, quorum::BatchIndex> synced_counts;  // Has every member that was asked to create it.
     quorum::BatchIndex committed_count = 0;
+    std::map<std::string, quorum::GenerationStatus> statuses;  // The last that each member has reported.
     std::string damaged_address;
     bool is_deleted = false;
   };

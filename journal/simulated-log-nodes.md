@@ -1,0 +1,38 @@
+# Simulating the log nodes
+
+**Problem.** The simulation derived the committed log from the bucket. With log nodes a write is acknowledged before it is there.
+
+## What counts as committed
+
+| Option | For | Against |
+| --- | --- | --- |
+| The clients' acknowledgements | Simple | The checks of checkpoints, leases and refused writes need the whole log |
+| A hook in the primary | Exact | It trusts the code under test |
+| The contents of the log disks | Independent | A sync that completes after a seal is on two disks, and yet not committed |
+| **The members' replies (chosen)** | Independent of the primary, and stricter than what it knows | A member that acknowledges before its sync is caught only when a power loss exposes it: 2 of 400 seeds |
+
+A batch is thus committed before any node can know it. So the checks of freshness use another bound: the highest position that the store or any reply has shown.
+
+Disk faults are limited to one per generation, including generations that are created but not yet named. A limit per run would have left most seeds with one such fault.
+
+## Findings
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 5 of 2,000 | A new primary published a checkpoint of its predecessor's cut before it had replaced the generation, and reset `floor_batch` to 0. If it then failed, every candidate waited for trimmed batches for ever. | The cursor is kept. |
+| 119 of 2,400 | A purge took its position from the store. | It asks for a `LATEST` read. |
+| 28 of 40 with a late update of the root | The root named batches that the members had trimmed, or a generation that they had deleted. | A candidate skips trimmed batches if the store has them. The primary backs up the root after each switch. |
+| 27 of 40 with a damaged root | The same, or the backup named no generation, and the repair lost the last writes without a warning. | The same, and the repair asks the log nodes. |
+| 3 of 3,000, without log nodes | After the store had lost the last segments, a follower that lacked them served `LATEST` from the shorter log. | None is possible without asking every node. The fault model now says so. |
+
+The backup after a switch is written in the background. Writing it first would add a third PUT to the pause, and would only protect against the loss of both the root
+and the primary within that PUT.
+
+A member cannot tell a trimmed batch from a damaged one, so its first index alone is no reason to skip. The candidate reads that batch, and skips only if the stored log reaches it.
+
+## Mutations that survived at first
+
+- Deleting a later term's generation needs a deposed primary that stays unaware for 5 s, and a proof during a switch needs old members that no successor can reach.
+  Random faults reached neither in 400 seeds, so there is a scripted phase for both.
+- Without the address in a generation's id, a cloned disk only acts as an old disk, which recovery allows for. The rule is left to the tests of the client.
+- Without the rule that the next term's segment implies a seal, nothing failed, because a checkpoint covered the slot before any node read it. The fault now stalls checkpoints.
