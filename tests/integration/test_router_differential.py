@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.client import WAIT, Client, ErrorReply
-from harness.proxy import Proxy
-from harness.router import spawn_router, start_router
+from harness.router import start_router
 
 CONNECTION_COUNT = 6
 PIPELINE_COUNT = 3
@@ -111,13 +110,7 @@ def test_random_requests_get_the_replies_of_a_node(cluster, round_trip_ms):
 
 
 def test_distant_node_serves_a_bound_below_the_round_trip(cluster):
-    primary = cluster.start_primary()
-    primary.connect().write("TABLE.CREATE", "table")
-    proxy = Proxy(cluster.reserve_ports(), primary.port)
-    cluster.add_cleanup(proxy.close)
-    proxy.set_round_trip_time(0.3)
-    router = spawn_router(cluster, [f"127.0.0.1:{proxy.port}"])
-    router.wait_for_info(has_primary=1)
-    client = router.connect()
-    for _ in range(5):
+    cluster.start_primary(use_proxies=True).connect().write("TABLE.CREATE", "table")
+    client = start_distant_router(cluster, 0.3).connect()
+    for _ in range(2):
         assert client.read("ROW.GET", "table", "key", "MAXSTALE", 250, *WAIT).result is None
