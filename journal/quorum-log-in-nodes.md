@@ -60,3 +60,8 @@ The checkpointer did wake for each batch, and now has a signal of its own.
 
 **Polling on the control thread** was tried at 10,000 writes/s, in three alternating runs of 6 s. The median was 1.00, 1.08 and 1.10 ms with it, and 1.09, 1.11 and 1.18 ms without; the p99 2.9 to 3.4 against 3.2 to 5.1 ms.
 That is about 5% for a whole CPU, which followers do not have to spare, so it was left out. The rest of the millisecond is five wakeups of about 45 µs, half a cycle of waiting for the batch in flight, and the commit itself.
+
+## Conflicts
+
+A failed write waited for the next batch, an empty one if need be, whose commit proves the term. When 16 clients contend for one row, the losers' empty batch is then in flight just as the next winner arrives.
+With log nodes, the proof is now a probe of the members, which needs no sync. It keeps its place in the order of batches, so a conflict still reveals only committed writes.

@@ -42,15 +42,20 @@ uint64_t LogWriter::request_batch() {
   return committed_batch_count_ + in_flight_.size() + closed_builders_.size();
 }
 
+void LogWriter::advance_log() {
+  is_advance_requested_ = true;
+  request_batch();
+}
+
 void LogWriter::request_cut() {
   is_cut_requested_ = true;
-  request_batch();
+  advance_log();
 }
 
 std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
   const auto oldest = std::ranges::find(in_flight_, false, &InFlightBatch::is_confirmed);
   if (oldest == in_flight_.end()) return std::nullopt;
-  return PendingLogWrite{oldest->send_time, oldest->bytes->size()};
+  return PendingLogWrite{oldest->send_time, oldest->bytes ? oldest->bytes->size() : 0};
 }
 
 SegmentBuilder LogWriter::take_next_builder() {
@@ -83,6 +88,12 @@ void LogWriter::send_next_batch() {
                        .ends_with_cut = std::exchange(is_cut_requested_, false),
                        .time_ms = get_wall_time_ms()};
   SegmentBuilder builder = take_next_builder();
+  if (!std::exchange(is_advance_requested_, false) && builder.get_record_count() == 0) {
+    if (std::optional<Task<bool>> confirmation = appender_.replace_empty_batch()) {
+      in_flight_.push_back({nullptr, get_current_time()});
+      return tasks_.spawn(run_commit(std::move(*confirmation), in_flight_.back()));
+    }
+  }
   if (builder.get_record_count() > 0) header.gap_length = std::exchange(gap_length_, 0);
   header.previous_position += header.gap_length;
   sent_position_ = header.previous_position + builder.get_record_count();
@@ -101,6 +112,13 @@ Task<> LogWriter::run_commit(Task<bool> commit, InFlightBatch& batch) {
 Task<> LogWriter::commit_confirmed_prefix() {
   is_committing_ = true;
   while (!in_flight_.empty() && in_flight_.front().is_confirmed) {
+    if (!in_flight_.front().bytes) {
+      in_flight_.pop_front();
+      ++committed_batch_count_;
+      callbacks_.on_confirmation();
+      state_changed_.notify_all();
+      continue;
+    }
     Result<Segment> decoded = decode_segment(in_flight_.front().bytes);
     FSTORE_CHECK(decoded);
     const auto batch = std::make_shared<const Segment>(std::move(*decoded));

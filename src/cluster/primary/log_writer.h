@@ -24,6 +24,8 @@ class LogWriter {
     Callback on_fenced;
     // Precedes on_commit, for the work that takes several steps. It may be null.
     absl::AnyInvocable<Task<>(std::shared_ptr<const Segment>)> prepare_commit;
+    // Instead of both, for an empty batch that the appender has replaced. It may be null for other appenders.
+    Callback on_confirmation;
   };
 
   LogWriter(LogAppender& appender, Position position, Callbacks callbacks);
@@ -32,8 +34,11 @@ class LogWriter {
   void set_gap_length(uint64_t length) { gap_length_ = length; }
   // The caller bounds the size of the uncommitted records.
   Position append_record(const LogRecord& record);
-  // Has the batch of the last appended record, or a later one, sent even if it stays empty, and returns its index.
+  // Returns the index of the batch of the last appended record, or of a later one. If that stays empty, it only
+  // confirms the term.
   uint64_t request_batch();
+  // Has a batch added to the log even if it stays empty.
+  void advance_log();
   // Called when the appender's limits may have changed.
   void resume_batches() { state_changed_.notify_all(); }
   // Ends the next batch with a checkpoint cut.
@@ -51,7 +56,7 @@ class LogWriter {
 
  private:
   struct InFlightBatch {
-    SharedBytes bytes;
+    SharedBytes bytes;  // Null if it only confirms the term.
     TimePoint send_time;
     bool is_confirmed = false;
   };
@@ -74,6 +79,7 @@ class LogWriter {
   size_t closed_bytes_ = 0;
   SegmentBuilder builder_;
   bool is_batch_requested_ = false;
+  bool is_advance_requested_ = false;
   bool is_cut_requested_ = false;
   size_t cut_count_in_flight_ = 0;
   std::deque<InFlightBatch> in_flight_;

@@ -28,7 +28,8 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
       appender_(log.open_appender(leadership.log_end, make_appender_callbacks())),
       writer_(*appender_, leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
-               [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); }}),
+               [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
+               [this] { sequencer_.reply_to_committed_writes(); }}),
       verifier_(replica.errors, *appender_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
@@ -41,7 +42,7 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
   feedback_->stored_cuts.skip_cuts(replica_.engine.get_snapshot()->batch_cut_sequence);
   publisher_.start_term(writer_, verifier_);
   // The first segment marks the start of the term even if the store loses or overwrites the seal.
-  if (!leadership.predecessor_address.empty()) writer_.request_batch();
+  if (!leadership.predecessor_address.empty()) writer_.advance_log();
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(replica_.roots.repair_damaged_roots());

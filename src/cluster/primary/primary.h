@@ -32,7 +32,7 @@ class Primary {
   // If true, the log after the checkpoint has as many segments as a starting node can read in time.
   [[nodiscard]] bool is_log_tail_full() const;
   // Commits a segment, even an empty one.
-  void advance_log() { writer_.request_batch(); }
+  void advance_log() { writer_.advance_log(); }
   // Resumes once the store has every write, and later ones commit there too.
   Task<> move_log_to_store() { return appender_->move_to_store(); }
   // Resumes when another node has taken over.

@@ -104,6 +104,19 @@ Task<bool> SwitchingAppender::commit_batch([[maybe_unused]] std::shared_ptr<Appe
   co_return true;
 }
 
+// On a contended row, the sync of the conflicts' empty batch would delay each successful write.
+std::optional<Task<bool>> SwitchingAppender::replace_empty_batch() {
+  if (!generation_appender_) return std::nullopt;
+  ++batch_count_;
+  return wait_for_confirmation();
+}
+
+Task<bool> SwitchingAppender::wait_for_confirmation() {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    if (const Result<bool> is_current = co_await confirm_term()) co_return *is_current;
+  }
+}
+
 // A successor commits only after it has sealed the generation that the root names, so two open members prove the term.
 // That holds until this node starts to replace the generation.
 Task<Result<bool>> SwitchingAppender::confirm_term() {

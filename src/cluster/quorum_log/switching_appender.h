@@ -25,6 +25,7 @@ class SwitchingAppender final : public LogAppender {
 
   [[nodiscard]] BatchLimits get_limits() const override;
   AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) override;
+  std::optional<Task<bool>> replace_empty_batch() override;
   Task<Result<bool>> confirm_term() override;
   Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override;
   [[nodiscard]] std::optional<Position> find_visible_position() const override;
@@ -35,6 +36,7 @@ class SwitchingAppender final : public LogAppender {
   // The tasks of its batches keep the appender of a mode alive after a switch.
   template <typename Appender>
   Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
+  Task<bool> wait_for_confirmation();
   void start_store_commits();
 
   [[nodiscard]] bool is_deposed() const { return replica_.roots.get_newest_root()->term != next_slot_.term; }

@@ -81,6 +81,9 @@ class LogAppender {
   [[nodiscard]] virtual BatchLimits get_limits() const = 0;
   // Sets the `database_id`, `slot` and `in_flight_count` of `header`.
   virtual AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) = 0;
+  // Takes the place of a batch without records, if confirm_term() is faster than a commit. The task is like that of an
+  // AppendedBatch, and counts as a batch.
+  virtual std::optional<Task<bool>> replace_empty_batch() { return std::nullopt; }
   // Returns true if, at some time after the call, no successor could have committed anything.
   virtual Task<Result<bool>> confirm_term() = 0;
   // After the term has ended. Returns the number of its batches that are part of the log, and lets their commits

@@ -166,6 +166,23 @@ TEST_F(QuorumLogTest, DeposedPrimaryCommitsAndProvesNothing) {
   EXPECT_THAT(run_read(0, {"ROW.GET", "t", "key", "LATEST", "WAIT", "5000"}), HasSubstr("new"));
 }
 
+TEST_F(QuorumLogTest, ConflictNeedsAProofOfTheTermButNoBatch) {
+  put_row("key", "old");
+  wait_for_checkpoint();
+  const CommandLine write{"ROW.CAS", "t", "key", "EXPECT", "new", "PUT", "newer"};
+  const uint64_t log_bytes = get_engine(0).get_applied_log_bytes();
+  EXPECT_EQ(run_command(0, write).get_error_code(), "CONFLICT");
+  EXPECT_EQ(get_engine(0).get_applied_log_bytes(), log_bytes);
+
+  get_node(0).pause();
+  wait_for_takeover(1);
+  put_row("key", "new");
+  get_store(0).add_fault_rule({});
+  get_cluster().isolate_node(0);
+  get_node(0).resume();
+  EXPECT_THAT(run_command(0, write).get_error_code(), testing::AnyOf("UNAVAILABLE", "READONLY"));
+}
+
 TEST_F(QuorumLogTest, StoreOutageStopsNeitherWritesNorFreshReads) {
   fail_store();
   EXPECT_LT(write_rows(6000), kStoreLatency / 4);
