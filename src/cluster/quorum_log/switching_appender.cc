@@ -227,7 +227,7 @@ Task<> SwitchingAppender::try_switch() {
   const uint64_t database_id = replica_.roots.get_newest_root()->get_public_id(replica_.store.get_location());
   quorum::GenerationMembers members = co_await selector_.create_generation(
       {database_id, next_slot_.term, ++attempt_nonce_}, processes, is_urgent ? kUrgentCreateTimeout : kCreateTimeout);
-  if (is_switch_useful(members.addresses.size()) && !(is_closing_ && !members.addresses.empty())) {
+  if (is_switch_useful(members.addresses.size()) && (!is_closing_ || members.addresses.empty())) {
     co_await switch_generation(std::move(members));
   }
   ++attempt_nonce_;

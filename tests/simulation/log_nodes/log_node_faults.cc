@@ -175,7 +175,7 @@ Task<> LogNodeFaults::damage_disk() {
 
 void LogNodeFaults::damage_disk(SimulatedLogNode& node, std::string old_image) {
   if (!members_.try_reserve_disk_fault(node.address)) return;
-  const std::string_view kind = random_.draw_value<std::string_view>({"empty", "old", "old", "cloned", "corrupt"});
+  const auto kind = random_.draw_value<std::string_view>({"empty", "old", "old", "cloned", "corrupt"});
   spdlog::info("fault: the disk of {} is {}", node.address, kind);
   record_rare_branch("log disk damaged");
   if (kind == "empty") return node.replace_disk("");
