@@ -41,10 +41,8 @@ std::vector<Executor*> list_executors(std::vector<EventLoop>& loops) {
   return executors;
 }
 
-// A merge takes up to hundreds of milliseconds, for which a reader on the same CPU must not wait.
 void start_checkpoint_workers(std::vector<EventLoop>& loops, std::string_view name) {
   for (size_t index = 0; index < loops.size(); ++index) {
-    loops[index].enable_time_slicing();
     loops[index].post(lower_current_thread_priority_slightly);
     loops[index].start_thread(fmt::format("{}-{}", name, index));
   }
@@ -109,6 +107,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   checkpoint_loop_.start_thread("checkpoint");
   warm_loop_.start_thread("warm");
   start_checkpoint_workers(flush_loops_, "flush");
+  // A step takes up to hundreds of milliseconds, for which a reader on the same CPU must not wait.
+  for (EventLoop& loop : compaction_loops_) loop.enable_time_slicing();
   start_checkpoint_workers(compaction_loops_, "compaction");
   const CpuList cpus = options.reader_cpus.empty() ? select_thread_cpus(reader_loops_.size()) : options.reader_cpus;
   for (size_t index = 0; index < reader_loops_.size(); ++index) {
