@@ -39,8 +39,7 @@ ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, Table
     return {ConditionResult::Verdict::kMissingPages};
   }
   const ConditionResult result = evaluate_condition(condition, lookup.value);
-  if (remembers_results_ && result.verdict == ConditionResult::Verdict::kHolds)
-    remember_result(table, condition, result);
+  if (remembers_results_) remember_result(table, condition, result);
   return result;
 }
 
@@ -94,11 +93,18 @@ Task<Status> ConditionReader::fetch_missing_pages(RequestContext request) {
   return loader_.fetch_missing_pages(std::move(request));
 }
 
-Task<> ConditionReader::prefetch_missing_pages(RequestContext request) {
-  if (missing_pages_.empty()) co_return;
-  const size_t byte_count = finish_round();
-  if (byte_count > kMaxSmallReservationBytes || !memory_->try_grow(byte_count)) co_return;
-  std::ignore = co_await fetch_missing_pages(std::move(request));
+Task<bool> ConditionReader::prefetch_missing_pages(RequestContext request) {
+  if (!missing_pages_.empty()) {
+    remembers_results_ = true;
+    const size_t byte_count = finish_round();
+    if (byte_count <= kMaxSmallReservationBytes && memory_->try_grow(byte_count)) {
+      if (co_await fetch_missing_pages(std::move(request))) co_return true;
+    }
+  }
+  loader_.forget_missing_pages();
+  loader_.release_pages();
+  memory_.reset();
+  co_return false;
 }
 
 }  // namespace fstore

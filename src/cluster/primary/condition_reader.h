@@ -29,8 +29,8 @@ class RowVersions {
 // Evaluates the conditions of one transaction on committed rows, in rounds of validation and page fetches.
 //
 // A few bytes of conditions can name gigabytes of pages. So a round requests a bounded amount, and once many pages are
-// pinned, the conditions that hold are remembered and the pages released. Such a result is used only while no change of
-// its row has been committed.
+// pinned, the results are remembered and the pages released. So are those of a prefetch. Such a result is used only
+// while no change of its row has been committed.
 class ConditionReader {
  public:
   ConditionReader(PageFetcher& fetcher, const std::shared_ptr<MemoryPool>& pool, RowVersions& versions)
@@ -47,8 +47,9 @@ class ConditionReader {
   // These two follow a validation with missing pages. The first returns false at `deadline`.
   Task<bool> reserve_memory(MemoryOwner owner, TimePoint deadline);
   Task<Status> fetch_missing_pages(RequestContext request);
-  // Instead of both: fetches the pages only if they are few and memory is free.
-  Task<> prefetch_missing_pages(RequestContext request);
+  // Instead of both: fetches the pages only if there are a few and memory is free, and returns true if it did.
+  // Otherwise it releases all pages and memory, and keeps only the results.
+  Task<bool> prefetch_missing_pages(RequestContext request);
 
  private:
   struct KnownResult {

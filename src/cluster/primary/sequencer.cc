@@ -72,13 +72,14 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
                                .weight = tenants_.get_settings(tenant).weight};
   const TransactionSize size = measure_transaction(transaction);
   const auto [entry, is_new] = clients_.try_emplace(client, Client{client});
-  const Write& write = entry->second.writes.emplace_back(
+  Write& write = entry->second.writes.emplace_back(
       Write{std::move(transaction), std::move(reply), request, size, client, start_time});
   ++unanswered_count_;
   if (is_new) {
     client_tasks_.spawn(run_client(entry->second));
   } else if (size.reads_rows && !is_large(write)) {
-    client_tasks_.spawn(prefetch_conditions(write));
+    write.prefetch = std::make_unique<Prefetch>(*this);
+    write.prefetch->task.spawn(prefetch_conditions(write, write.prefetch->conditions));
   }
 }
 
@@ -118,7 +119,10 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     if (!packs && packs.error().code != ErrorCode::kNotFound) co_return packs;
   }
 
-  for (ConditionReader conditions = create_condition_reader();;) {
+  const std::unique_ptr<Prefetch> prefetch = std::move(write.prefetch);
+  if (prefetch) co_await prefetch->task.join();
+  ConditionReader own_conditions = create_condition_reader();
+  for (ConditionReader& conditions = prefetch ? prefetch->conditions : own_conditions;;) {
     std::optional<OverlayShares::Reservation> overlay =
         overlay_shares_.try_reserve({write.request.tenant, client.id}, write.size.overlay_bytes);
     if (!overlay) {
@@ -261,14 +265,12 @@ ConditionReader Sequencer::create_condition_reader() {
   return {replica_.fetcher, replica_.client_memory.get_condition_pool(), row_versions_};
 }
 
-Task<> Sequencer::prefetch_conditions(const Write& write) {
-  ConditionReader conditions = create_condition_reader();
-  {
+Task<> Sequencer::prefetch_conditions(const Write& write, ConditionReader& conditions) {
+  do {
     const ReadSection section(reader_);
     validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(),
                          conditions);
-  }
-  co_await conditions.prefetch_missing_pages(write.request);
+  } while (co_await conditions.prefetch_missing_pages(write.request));
 }
 
 void Sequencer::reply_to_committed_writes() {

@@ -63,6 +63,13 @@ class Sequencer {
  private:
   using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.
 
+  // Evaluates the conditions of a write while it waits behind others of its client.
+  struct Prefetch {
+    explicit Prefetch(Sequencer& sequencer) : conditions(sequencer.create_condition_reader()) {}
+
+    ConditionReader conditions;
+    TaskGroup task;
+  };
   struct Write {
     Transaction transaction;
     Reply reply;
@@ -70,6 +77,7 @@ class Sequencer {
     TransactionSize size;
     ClientId client = 0;
     TimePoint start_time;
+    std::unique_ptr<Prefetch> prefetch;
   };
   struct Client {
     ClientId id = 0;
@@ -103,8 +111,7 @@ class Sequencer {
 
   [[nodiscard]] bool is_large(const Write& write) const;
   ConditionReader create_condition_reader();
-  // For a write that waits behind another of its client. `write` need not outlive the first suspension.
-  Task<> prefetch_conditions(const Write& write);
+  Task<> prefetch_conditions(const Write& write, ConditionReader& conditions);
   Task<> release_checkpointed_overlay();
   Task<> watch_waiting_writes();
   void find_overloading_tenants();

@@ -94,6 +94,51 @@ TEST_F(WriteTest, ConditionThatNeedsPageDelaysOnlyItsOwnClient) {
   EXPECT_EQ(read_row(1, "k"), R"("2")");
 }
 
+TEST_F(WriteTest, PipelinedConditionsOnColdRowsWaitForTheirPagesTogether) {
+  constexpr size_t kConditionCount = 100;
+  constexpr size_t kStride = 200;
+  options_.node.memory_cache_bytes = 32 * kKiB;
+  options_.node.primary.checkpoint.layout.page_bytes = kKiB;
+  start_cluster();
+  fill_table("t", kConditionCount * kStride, 'a');
+  wait_for_checkpoint();
+  restart_node(0);
+  wait_for_takeover(0);
+  get_store(0).set_latency(20ms);
+  std::vector<CommandLine> commands;
+  std::vector<std::string> expected_codes;
+  for (size_t index = 0; index < kConditionCount; ++index) {
+    const bool holds = index % 2 == 0;
+    commands.push_back(
+        {"ROW.CAS", "t", make_key(index * kStride), "EXPECT", std::string(200, holds ? 'a' : 'b'), "DEL"});
+    expected_codes.emplace_back(holds ? "" : "CONFLICT");
+  }
+  const TimePoint start_time = get_time();
+  EXPECT_EQ(wait_for_error_codes(send_pipeline(commands)), expected_codes);
+  EXPECT_LT(get_time() - start_time, 500ms);
+}
+
+TEST_F(WriteTest, PrefetchedConditionSeesWriteThatOvertookIt) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "u"});
+  commit_write({"ROW.PUT", "u", "k", "0"});
+  wait_for_checkpoint();
+  const std::string held_pack = list_keys("packs/").at(0);
+  put_row("k", "0");
+  wait_for_checkpoint();
+  restart_node(0);
+  inject_fault(0, kGet, held_pack, kHoldRequest);
+  wait_for_takeover(0);
+  const auto replies = send_pipeline({{"ROW.CAS", "u", "k", "EXPECT", "0", "DEL"},
+                                      {"ROW.CAS", "t", "k", "EXPECT", "0", "PUT", "1"},
+                                      {"ROW.CAS", "t", "k", "EXPECT", "overtook", "PUT", "2"}});
+  run_for(100ms);
+  put_row("k", "overtook");
+  ASSERT_FALSE(replies[0].is_ready());
+  remove_faults(0);
+  EXPECT_THAT(wait_for_error_codes(replies), ElementsAre("", "CONFLICT", ""));
+}
+
 TEST_F(WriteTest, SuspendedConditionSeesWriteThatOvertookIt) {
   start_with_cold_row();
   inject_fault(0, kGet, "packs/", kHoldRequest);
