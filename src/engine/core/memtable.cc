@@ -84,9 +84,13 @@ void Memtable::retain_segment(SharedBytes segment_bytes) {
 
 void Memtable::add_row(const Operation& operation, Position position) {
   const uint64_t hash = hash_table_key(operation.table, compute_hash(operation.key));
-  filter_[get_filter_word_index(hash, kFilterWordCount)].fetch_or(get_filter_mask(hash), std::memory_order_relaxed);
+  std::atomic<uint64_t>& filter_word = filter_[get_filter_word_index(hash, kFilterWordCount)];
+  const uint64_t old_word = filter_word.load(std::memory_order_relaxed);
+  const uint64_t new_word = old_word | get_filter_mask(hash);
+  filter_word.store(new_word, std::memory_order_relaxed);  // Only this thread writes it.
 
-  Node* node = find_shortcut(hash, operation.table, operation.key);
+  // For a new row, the shortcut would only cost a CPU cache miss.
+  Node* node = new_word == old_word ? find_shortcut(hash, operation.table, operation.key) : nullptr;
   if (node == nullptr) node = find_or_create_node(operation.table, operation.key);
   const auto* version = new (allocate_bytes(sizeof(Version)))
       Version{position, operation.value, operation.type == OperationType::kDeleteRow, node->newest};
