@@ -44,26 +44,30 @@ def increment_until_disconnected(client, key, acknowledged_values):
 @pytest.mark.parametrize("skips_sync", [False, True])
 def test_power_loss_on_all_machines(cluster, skips_sync):
     """With `skips_sync`, it shows that the test notices log nodes that acknowledge unsynced writes."""
-    skip_sync_path = preload_volatile_disk(cluster)
+    controls = preload_volatile_disk(cluster)
     cluster.uses_log_nodes = True
     primary = cluster.start_primary(**NODE_OPTIONS)
     primary.connect().write("TABLE.CREATE", "counters")
     primary.connect().write("LOG.WAIT", primary.get_info()["applied_position"], *WAIT)
     stop_uploads(primary)
     if skips_sync:
-        skip_sync_path.touch()
+        controls.skip_path.touch()
     acknowledged_values = dict.fromkeys(range(WRITER_COUNT), 0)
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         for key in acknowledged_values:
             executor.submit(increment_until_disconnected, primary.connect(), key, acknowledged_values)
         try:
             wait_until(lambda: min(acknowledged_values.values()) >= 20, "each writer has made 20 increments")
+            # A log node that acknowledges a batch before its sync has ended would do so now.
+            controls.hold_path.touch()
+            time.sleep(0.5)
         finally:
             for process in [*cluster.log_nodes, primary]:
                 process.send_signal(signal.SIGKILL)
     for process in [*cluster.log_nodes, primary]:
         process.wait_for_exit()
-    skip_sync_path.unlink(missing_ok=True)
+    for path in controls:
+        path.unlink(missing_ok=True)
     cluster.get_log_file_path(cluster.log_nodes[0]).unlink()
     for node in cluster.log_nodes:
         node.restart()

@@ -2,6 +2,7 @@
 
 import subprocess
 from pathlib import Path
+from typing import NamedTuple
 
 from harness.cluster import Cluster
 from harness.requirements import require_program
@@ -32,6 +33,7 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
 ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) __attribute__((alias("pwrite")));
 int fdatasync(int descriptor) {
   if (access(getenv("SKIP_SYNC_PATH"), F_OK) == 0) return 0;
+  while (access(getenv("HOLD_SYNC_PATH"), F_OK) == 0) usleep(kPartDelayUs);
   for (struct Write* entry; (entry = last_write) != NULL; free(entry->bytes), free(entry)) {
     last_write = entry->previous;
     const size_t part_bytes = (entry->size / kBlockBytes / kPartCount + 1) * kBlockBytes;
@@ -47,11 +49,21 @@ int fdatasync(int descriptor) {
 """
 
 
-def preload_volatile_disk(cluster: Cluster) -> Path:
-    """Applies to the log nodes that start afterwards. While the returned path exists, their syncs have no effect."""
+class SyncControls(NamedTuple):
+    skip_path: Path  # While it exists, a sync returns at once and has no effect.
+    hold_path: Path  # While it exists, a sync waits.
+
+
+def preload_volatile_disk(cluster: Cluster) -> SyncControls:
+    """Applies to the log nodes that start afterwards."""
     require_program("cc")
-    library_path, skip_sync_path = cluster.directory / "volatile-disk.so", cluster.directory / "skip-sync"
+    library_path = cluster.directory / "volatile-disk.so"
     arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(library_path)]
     subprocess.run(arguments, input=LIBRARY_SOURCE, text=True, check=True)
-    cluster.log_node_environment = {"LD_PRELOAD": str(library_path), "SKIP_SYNC_PATH": str(skip_sync_path)}
-    return skip_sync_path
+    controls = SyncControls(cluster.directory / "skip-sync", cluster.directory / "hold-sync")
+    cluster.log_node_environment = {
+        "LD_PRELOAD": str(library_path),
+        "SKIP_SYNC_PATH": str(controls.skip_path),
+        "HOLD_SYNC_PATH": str(controls.hold_path),
+    }
+    return controls
