@@ -54,7 +54,6 @@ void WriteGate::submit_write(ClientWrite write) {
 // `writes` arrived before those that are held already.
 void WriteGate::hold_returned_writes(std::vector<ClientWrite> writes) {
   for (ClientWrite& write : std::views::reverse(writes)) {
-    write.term = components_.own_term;
     held_writes_.push_front({write.start_time + write_timeout_ / 2, std::move(write)});
   }
 }
@@ -62,8 +61,11 @@ void WriteGate::hold_returned_writes(std::vector<ClientWrite> writes) {
 void WriteGate::release_held_writes() {
   if (held_writes_.empty()) return;
   const TimePoint max_deadline = is_primary_changing() ? get_current_time() : kNoDeadline;
+  const Term newest_term = replica_.roots.get_newest_root()->term;
   for (HeldWrite& held : std::exchange(held_writes_, {})) {
-    if (held.deadline > max_deadline) {
+    // A router names a term. It needs no address, and waits only briefly for a reply after that term has ended.
+    const bool has_term_ended = held.write.term != kAnyTerm && held.write.term < newest_term;
+    if (held.deadline > max_deadline && !has_term_ended) {
       held_writes_.push_back(std::move(held));
     } else {
       execute_write(std::move(held.write));
@@ -93,7 +95,7 @@ void WriteGate::execute_write(ClientWrite write) {
     return write.reply.set_value({kUnavailable, 0, "the log after the newest checkpoint is too long"});
   }
   components_.primary->get_sequencer().submit_write(write.client, std::move(write.transaction), std::move(write.reply),
-                                                    write.start_time);
+                                                    write.start_time, write.term);
 }
 
 WriteResult WriteGate::get_write_refusal() const {

@@ -60,8 +60,8 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
   tasks_.spawn(watch_waiting_writes());
 }
 
-void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
-                             TimePoint start_time) {
+void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply, TimePoint start_time,
+                             Term term) {
   const auto named =
       std::ranges::find_if(transaction, [](const Mutation& mutation) { return !mutation.table.empty(); });
   const TenantId tenant =
@@ -73,7 +73,7 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
   const TransactionSize size = measure_transaction(transaction);
   const auto [entry, is_new] = clients_.try_emplace(client, Client{client});
   Write& write = entry->second.writes.emplace_back(
-      Write{std::move(transaction), std::move(reply), request, size, client, start_time});
+      Write{std::move(transaction), std::move(reply), request, size, client, start_time, term});
   ++unanswered_count_;
   if (is_new) {
     client_tasks_.spawn(run_client(entry->second));
@@ -369,7 +369,7 @@ std::vector<ClientWrite> Sequencer::abort_writes(uint64_t final_batch_count) {
 
 void Sequencer::take_write(Write& write, std::vector<ClientWrite>& output) {
   if (!write.reply) return;
-  output.push_back({write.client, std::move(write.transaction), 0, write.start_time, std::move(*write.reply)});
+  output.push_back({write.client, std::move(write.transaction), write.term, write.start_time, std::move(*write.reply)});
   write.reply.reset();
   --unanswered_count_;
 }

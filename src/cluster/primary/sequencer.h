@@ -43,9 +43,9 @@ class Sequencer {
   Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
             FairSemaphore& log_capacity, const SequencerOptions& options);
 
-  // The write timeout counts from `start_time`.
+  // The write timeout counts from `start_time`. `term` is only kept for a write that is returned.
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
-                    TimePoint start_time = get_current_time());
+                    TimePoint start_time = get_current_time(), Term term = 0);
   // The names after the next batch to commit, or null if it changes no schema.
   [[nodiscard]] const TableNames* find_batch_names() const;
   // Called after the engine has applied a committed batch.
@@ -54,7 +54,7 @@ class Sequencer {
   // The sum of TransactionSize::overlay_bytes over all records of the term.
   [[nodiscard]] uint64_t get_sequenced_bytes() const { return sequenced_bytes_; }
   [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
-  // Returns the writes that are not in the log yet, unanswered and in each client's order. Their `term` is 0.
+  // Returns the writes that are not in the log yet, unanswered and in each client's order.
   std::vector<ClientWrite> take_unsequenced_writes();
   // At most `final_batch_count` batches can commit. Returns the writes that are certainly not applied, as above, and
   // replies to the others. The sequencer is not used afterwards.
@@ -77,6 +77,7 @@ class Sequencer {
     TransactionSize size;
     ClientId client = 0;
     TimePoint start_time;
+    Term term = 0;
     std::unique_ptr<Prefetch> prefetch;
   };
   struct Client {

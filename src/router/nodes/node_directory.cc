@@ -15,7 +15,7 @@ constexpr Duration kUncappedEjectionDelay = 250ms;
 constexpr Duration kEjectionDelayPerRead = 50us;
 // Writes on the old primary become indeterminate this long after the term has risen.
 constexpr Duration kSilentSupersessionDelay = 100ms;
-// The same if it still answers. In a planned switchover, it holds writes for up to 1 s before it refuses them.
+// The same if it still answers. In a planned switchover, it refuses the writes that it holds once it has read the root.
 constexpr Duration kSupersessionDelay = 1500ms;
 // The choice of the database waits this long for seeds that have neither answered nor failed.
 constexpr Duration kSeedTimeout = 500ms;
@@ -147,6 +147,7 @@ void NodeDirectory::apply_verified_report(Backend& node) {
   node.verified_store_id = report.store_id;
   node.position = std::max(node.position, report.position);
   node.has_served = node.has_served || report.is_serving;
+  if (report.node_id == last_primary_id_ && report.is_draining) handover_term_ = report.term;
   if (report.term > term_) {
     term_ = report.term;
     tasks_.spawn(announce_term());
@@ -189,11 +190,14 @@ void NodeDirectory::handle_probe_failure(Backend& node, const Error& error) {
 }
 
 bool NodeDirectory::is_switchover_pending() const {
-  return primary_ == nullptr && std::ranges::any_of(backends_, [this](const auto& node) {
-           // A primary that stops may have no successor.
-           return node->report.node_id == last_primary_id_ && node->is_usable() && !node->is_silent &&
-                  (!node->report.is_draining || term_ > last_primary_term_);
-         });
+  if (primary_ != nullptr) return false;
+  // A stopping primary may exit before its successor has completed the takeover.
+  if (handover_term_ == term_ && term_ > last_primary_term_) return true;
+  return std::ranges::any_of(backends_, [this](const auto& node) {
+    // A primary that stops may have no successor.
+    return node->report.node_id == last_primary_id_ && node->is_usable() && !node->is_silent &&
+           (!node->report.is_draining || term_ > last_primary_term_);
+  });
 }
 
 void NodeDirectory::update_ranks() {

@@ -33,7 +33,7 @@ class NodeDirectory final : private NodeProber::Observer {
   [[nodiscard]] Backend* get_primary() const { return primary_; }
   // True if the previous primary ended or became silent without handing over, and has not answered since.
   [[nodiscard]] bool has_primary_failed() const { return failed_primary_id_ != 0; }
-  // True if the last primary still answers, and has suspended its writes for a successor.
+  // True if the last primary has suspended its writes for a successor, and still answers or has seen its claim.
   [[nodiscard]] bool is_switchover_pending() const;
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] std::string get_database_id() const { return trust_.get_database_id(); }
@@ -92,6 +92,7 @@ class NodeDirectory final : private NodeProber::Observer {
   TimePoint start_time_ = get_current_time();
   NodeId last_primary_id_ = 0;
   Term last_primary_term_ = 0;
+  Term handover_term_ = 0;  // That of the successor, as a stopping primary has reported it.
   TimePoint primary_loss_time_ = kDistantPast;
   TimePoint node_loss_time_ = kDistantPast;
   TaskGroup tasks_;

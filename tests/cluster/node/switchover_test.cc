@@ -134,6 +134,17 @@ TEST_F(SwitchoverTest, SuccessorHoldsWritesWhileTheReplyToItsClaimIsDelayed) {
   EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
 }
 
+TEST_F(SwitchoverTest, WriteThatNamesTheEndedTermIsNotHeldForTheVerificationOfTheSuccessor) {
+  const std::shared_ptr<ClientConnection> connection = get_node(0).connect_client();
+  get_cluster().run_command(*connection, {"CLIENT", "TERM", "1"});
+  inject_fault(0, kPut, kChallengeKeyPrefix, kHoldRequest);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return !get_node(0).is_primary(); }));
+  const Future<Response> reply = connection->send_command({"ROW.PUT", "t", "k", "1"});
+  ASSERT_TRUE(run_until([&] { return reply.is_ready(); }, 200ms));
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "READONLY");
+}
+
 class UnsequencedWriteTest : public ClusterFixture {
  protected:
   UnsequencedWriteTest() {

@@ -58,6 +58,21 @@ TEST_F(RouterWriteTest, SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout) 
   EXPECT_EQ(take_replies(), ":11\r\n");
 }
 
+TEST_F(RouterWriteTest, WriteWaitsForASlowSuccessorAfterTheStoppingPrimaryHasExited) {
+  nodes_[0].report.is_draining = true;
+  run_for(100ms);
+  send_commands("ROW.PUT t k v");
+  nodes_[0].report.is_primary = false;
+  nodes_[0].report.term = 2;
+  run_for(1s);
+  kill_node(nodes_[0]);
+  run_for(6s);
+  set_primary(1, 2);
+  run_for(100ms);
+  send_reply(take_request(), ":11\r\n");
+  EXPECT_EQ(take_replies(), ":11\r\n");
+}
+
 TEST_F(RouterWriteTest, TimeBeforeARefusalCountsTowardTheWaitForAPrimary) {
   send_commands("ROW.PUT t k v");
   run_for(1s);
