@@ -15,6 +15,12 @@ bool has_same_tail(const Root& first, const Root& second) {
          first.floor_batch.get_index_in(first.generation) == second.floor_batch.get_index_in(second.generation);
 }
 
+Task<Status> check_recoverable(quorum::MemberLinks& links, std::shared_ptr<const Root> root, std::string location) {
+  if (!root->has_open_generation(location) || root->generation.is_loss_accepted) co_return Status();
+  co_return co_await quorum::check_generation_is_recoverable(links, get_generation_members(*root, location),
+                                                             get_current_time() + kMemberTimeout);
+}
+
 }  // namespace
 
 Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
@@ -40,16 +46,11 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
 }
 
 Task<Status> QuorumLog::check_takeover() {
-  const auto check_root = [this](std::shared_ptr<const Root> root) -> Task<Status> {
-    const std::string location = replica_.store.get_location();
-    if (!root->has_open_generation(location) || root->generation.is_loss_accepted) co_return Status();
-    co_return co_await quorum::check_generation_is_recoverable(links_, get_generation_members(*root, location),
-                                                               get_current_time() + kMemberTimeout);
-  };
-  if (co_await check_root(replica_.roots.get_newest_root())) co_return Status();
+  const std::string location = replica_.store.get_location();
+  if (co_await check_recoverable(links_, replica_.roots.get_newest_root(), location)) co_return Status();
   // The primary may have replaced the generation since this node last read the root.
   FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
-  const Status status = co_await check_root(replica_.roots.get_newest_root());
+  const Status status = co_await check_recoverable(links_, replica_.roots.get_newest_root(), location);
   if (status) co_return status;
   co_return make_error(ErrorCode::kUnavailable,
                        "{}; start the missing log nodes, or run fstore log --recover if they are lost",

@@ -63,6 +63,11 @@ size_t repeat_oversized_requests(std::deque<SegmentRequest>& requests, size_t ex
   return kWindowBytes - std::min(reserved_bytes, kWindowBytes);
 }
 
+tl::unexpected<Error> make_segment_error(LogSlot slot, const Error& error) {
+  return make_error(error.code, "object '{}': {}{}", get_log_key(slot), error.message,
+                    error.code == ErrorCode::kCorrupt ? kRemedy : "");
+}
+
 }  // namespace
 
 Task<LogEnd> LogTailer::catch_up(LogEndHints hints, absl::AnyInvocable<void()> on_failure) {
@@ -314,9 +319,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const
       requests.front() = start_request(0);
       continue;
     }
-    if (!status)
-      co_return make_error(status.error().code, "object '{}': {}{}", get_log_key(slot), status.error().message,
-                           status.error().code == ErrorCode::kCorrupt ? kRemedy : "");
+    if (!status) co_return make_segment_error(slot, status.error());
     requests.pop_front();
     ++slot.sequence;
     stored_end_ = std::max(stored_end_, slot);
