@@ -44,9 +44,10 @@ bool ReadForwarder::can_start_read() const {
   // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
-  return balancer.is_active(node) &&
-         (is_pipeline_recent() || !(balancer.is_overloaded(node) ||
-                                    (node.is_at_limit() && balancer.find_spare_node(context_.get_time()) != nullptr)));
+  if (!balancer.is_active(node)) return false;
+  if (is_pipeline_recent()) return true;
+  if (balancer.is_overloaded(node)) return false;
+  return !node.is_at_limit() || balancer.find_spare_node(context_.get_time()) == nullptr;
 }
 
 // Replies from different nodes can go backward, which is likely if one of them takes long or the position advances
