@@ -37,3 +37,16 @@ A member cannot tell a trimmed batch from a damaged one, so its first index alon
   Random faults reached neither in 400 seeds, so there is a scripted phase for both.
 - Without the address in a generation's id, a cloned disk only acts as an old disk, which recovery allows for. The rule is left to the tests of the client.
 - Without the rule that the next term's segment implies a seal, nothing failed, because a checkpoint covered the slot before any node read it. The fault now stalls checkpoints.
+
+## 70,000 seeds
+
+`scripts/simulate.py` ran seeds 0 to 69,999 with all three scenarios, in 12 minutes on 32 CPUs. 13 failed. None reported a lost acknowledged write or a wrong answer. None is fixed yet.
+
+| Seeds | Check | What the log shows |
+| --- | --- | --- |
+| 12007, 25321 | `history` | The first is the export's lease above. The second has the same message, and was not examined. |
+| 34130, 44140 | `lease` | The collector of a full store revoked an import that the model had as open, presumably because its renewals were only on the log nodes. |
+| 19575, 26679 | `liveness` | In the first, a late update restored the claim of a term, which names the deleted generation of the term before. The candidates' check of the members refuses before the check of the root can restore the newer backup. |
+| 33924, 35460, 47172, 47460 | `liveness` | In the first, a seal is lost, a manifest is newer than the root, and starting nodes report the seal's slot as missing. |
+| 3451, 24685 | `liveness` | A backup of the root was not collected. Not examined; each switch now writes one. |
+| 55977 | `liveness` | A node's disk stayed empty. Not examined. |
