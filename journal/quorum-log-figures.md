@@ -15,3 +15,7 @@ When a log node is killed or paused, the worst second has a write p99 of 92 to 1
 
 **Other figures of those runs.** With 2% `LATEST` reads the p99 was 2.3 to 3.0 ms, and for a checkout page 1.1 to 1.3 ms. No request failed in a store outage of 4 s. Incrementing one row reached 12,900 to 13,800 a second, and 797 to 963 in PostgreSQL.
 On the contended row, etcd reached 282 commits a second.
+In one run each, `s3-express` and etcd had a first read of 12.6 and 2.1 ms, and a checkout of 28 and 4.1 ms. `s3-express` reached 38 commits a second on the contended row.
+
+**The reduced peak,** on c9a6eb36, reused one database, and each run was worse than the one before. The worst second's p99 was 2.4, 3.9 and 85 ms directly, and 8.4, 20 and 2,751 ms through the router, against a p99 of 0.47 ms
+for the null server. The flight recorder blamed the device and cache fills. This was not investigated. The cost of frequent batches to the capacity from SSD was not measured.
