@@ -39,8 +39,8 @@ class MeasuredCluster(Cluster):
         self._log_node_options: Options = {}
         self._log_node_addresses: dict[Node, str] = {}
 
-    def require_login(self, uses_tls: bool) -> None:
-        """Applies to the nodes and routers that start afterwards."""
+    def require_login(self, uses_tls: bool, reader_user_count: int = 0) -> None:
+        """Applies to the nodes and routers that start afterwards. `reader_user_count` is for --reader-users."""
         from harness import security  # It needs the package cryptography.
 
         def select_options(options: Options) -> Options:
@@ -56,6 +56,8 @@ class MeasuredCluster(Cluster):
         credentials = security.SecureCluster(self)
         rights = security.DEFAULT_USERS[CLIENT_USER]
         credentials.user_lines[CLIENT_USER] = security.format_user_line(CLIENT_USER, rights, None, PASSWORD_LOG2_COST)
+        line = security.format_generated_user_line("", "read=*", security.get_password(CLIENT_USER))
+        credentials.user_lines |= {str(index): f"{CLIENT_USER}{index}{line}" for index in range(reader_user_count)}
         credentials.write_users_file()
         self.connect = connect
         self.default_node_options |= select_options(credentials.get_node_options())

@@ -56,6 +56,9 @@ SCENARIOS = {
     "router-faults": router.FAULTS,
     "router-failover": router.FAILOVER,
     "router-overload": router.OVERLOAD,
+    "router-hot-table": router.HOT_TABLE,
+    "router-half-fleet": router.HALF_FLEET,
+    "router-logins": router.LOGINS,
     "soak": soak.SOAK,
 }
 

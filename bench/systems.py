@@ -147,6 +147,7 @@ class Fstore(System):
         self.store_url = format_store_url(settings.base_port)
         self._store_directory = settings.store_directory / f"{name}.store"
         self._metrics_ports: list[int] = []
+        self.router_metrics_address = ""
 
     def delete_data(self) -> None:
         super().delete_data()
@@ -201,7 +202,8 @@ class Fstore(System):
     def start_servers(self) -> None:
         settings, indexes = self.settings, range(self.settings.followers)
         if settings.users or "tls" in self.path_parts:
-            self.cluster.require_login(uses_tls="tls" in self.path_parts)
+            user_count = int(dict(settings.bench_option).get("reader-users", 0))
+            self.cluster.require_login("tls" in self.path_parts, user_count)
         self._start_primary(self._latency_profile, settings.cpus.others, settings.cpus.primary)
         self.log_nodes = [self.start_log_node() for _ in range(self._log_node_count)]
         if self.log_nodes:
@@ -211,6 +213,7 @@ class Fstore(System):
         self.wait_until_filled()
         if "router" in self.path_parts:
             options: Options = {part: True for part in self.path_parts if part.startswith("no-")}
+            self.router_metrics_address = options["metrics-listen"] = format_address(self.cluster.reserve_ports())
             with use_cpus(settings.cpus.proxy):
                 self.proxy = self.cluster.start_router(**options | dict(settings.router_option))
         elif "haproxy" in self.path_parts:

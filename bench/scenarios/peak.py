@@ -3,11 +3,11 @@
 import argparse
 
 from bench.scenario import Phases, Scenario
-from bench.scenarios.router import describe_points, run_with_faults
+from bench.scenarios.router import describe_points, measure_proxied_workload, run_with_faults
 from bench.scenarios.shop import NO_WRITES
 from bench.settings import LOG_NODE_COUNT, Options, add_option
 from bench.systems import System, require_fstore
-from bench.workload import describe_checks, measure_workload, run_generator
+from bench.workload import describe_checks, run_generator
 
 PEAK_WORKLOAD: Options = {
     "read-rate": 80_000,
@@ -32,7 +32,7 @@ def add_peak_options(parser: argparse.ArgumentParser) -> None:
 def measure_peak(system: System) -> Phases:
     settings = system.settings
     options: Options = {"step-factor": settings.step_factor, "step-delay": f"{settings.seconds // 3}s"}
-    yield "peak", measure_workload(system, options | {"route-writes": "router" in system.path_parts})
+    yield "peak", measure_proxied_workload(system, options | {"route-writes": "router" in system.path_parts})
 
 
 def measure_faults(system: System) -> Phases:

@@ -3,22 +3,29 @@
 import argparse
 import math
 import os
+import re
 import statistics
 import sys
 import time
+import urllib.request
+from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 from bench.machine import CpuSample, compute_steal_percent, get_boot_time_s, sample_cpus
 from bench.scenario import Phases, Scenario
 from bench.scenarios.faults import ALL_FAULTS, FOLLOWER_FAULTS, PRIMARY_FAULTS, enter_network_namespace
-from bench.settings import P99_LIMIT_MS, Metrics, Options, Settings, add_option
+from bench.scenarios.shop import SATURATED
+from bench.settings import LOG_NODE_COUNT, P99_LIMIT_MS, Metrics, Options, Settings, add_option
 from bench.systems import Fstore, System, require_fstore
 from bench.workload import describe_checks, measure_workload, run_generator
 
 RECOVERY_S = 2
 OVERLOAD_FACTOR = 3
 BASELINE_S = 3
+PEAK_UTILIZATION = 0.8
 
 
 # A node ends with the thread that has started it, so this one lasts.
@@ -114,10 +121,84 @@ def measure_failover(system: System) -> Phases:
         yield name, metrics | describe_points(report, points[name])
 
 
+def count_upstream_connections(fstore: Fstore) -> int:
+    """Returns the number of the proxy's sockets that are connected to a node."""
+    assert fstore.proxy
+    process_directory = Path(f"/proc/{fstore.proxy.popen.pid}")
+    sockets = set()
+    for path in (process_directory / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            sockets.add(str(path.readlink()))
+    ports = {node.port for node in (fstore.primary, *fstore.followers)}
+    rows = [line.split() for line in (process_directory / "net/tcp").read_text().splitlines()[1:]]
+    return sum(f"socket:[{row[9]}]" in sockets and int(row[2].split(":")[1], 16) in ports for row in rows)
+
+
+def fetch_router_counters(fstore: Fstore) -> Counter[str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{fstore.router_metrics_address}/metrics") as response:
+        values = re.findall(r"^fstore_router_(\w+)_total (\S+)", response.read().decode(), re.MULTILINE)
+    return Counter({name: round(float(value)) for name, value in values})
+
+
+def measure_proxied_workload(system: System, options: Options) -> Metrics:
+    """Adds the proxy's connections to nodes shortly before the end, and the increase of the router's counters."""
+    if not isinstance(system, Fstore) or not system.proxy:
+        return measure_workload(system, options)
+    has_router = "router" in system.path_parts
+    first_counters = fetch_router_counters(system) if has_router else Counter()
+    metrics: Metrics = {}
+
+    def count_connections(_interval: Metrics) -> None:
+        metrics.setdefault("upstream_connections", count_upstream_connections(system))
+
+    metrics |= measure_workload(system, options | {"report-interval": system.settings.seconds - 1}, count_connections)
+    return metrics | {"router_counters": dict(fetch_router_counters(system) - first_counters) if has_router else None}
+
+
 def measure_cost(system: System) -> Phases:
-    yield "open-loop", measure_workload(system, {})
+    yield "open-loop", measure_proxied_workload(system, {})
     for depth in [1, 16] if system.proxy else []:
-        yield f"depth-{depth}", measure_workload(system, {"pipeline": depth, "check-stride": 4})
+        yield f"depth-{depth}", measure_proxied_workload(system, {"pipeline": depth, "check-stride": 4})
+
+
+def measure_logins(system: System) -> Phases:
+    yield "open-connections", measure_proxied_workload(system, {"connection-rate": 0})
+    yield "new-connections", measure_proxied_workload(system, {})
+
+
+def measure_hot_table(system: System) -> Phases:
+    yield "hot-table", measure_proxied_workload(system, SATURATED | {"hot-table": True})
+
+
+def measure_half_fleet(system: System) -> Phases:
+    """The figures omit the first RECOVERY_S after the loss, which the lists by second show."""
+    fstore = require_fstore(system)
+    lost_followers = fstore.followers[len(fstore.followers) // 2 :]
+    follower_capacity = measure_workload(fstore, SATURATED)["reads_per_s"] / len(fstore.followers)
+
+    def kill_followers(second: int) -> None:
+        for follower in lost_followers if second == BASELINE_S else []:
+            follower.kill()
+
+    options: Options = {"read-rate": round(follower_capacity * PEAK_UTILIZATION), "report-interval": 1}
+    options["duration"] = f"{BASELINE_S + RECOVERY_S + fstore.settings.seconds}s"
+    intervals: list[Metrics] = []
+    report = run_generator(fstore, options, kill_followers, intervals.append)
+    seconds = [interval["reads"] for interval in intervals]
+    during = seconds[BASELINE_S + RECOVERY_S :]
+    served_per_s = statistics.mean(reads["answered_per_second"] for reads in during)
+    metrics = {
+        "follower_capacity_per_s": follower_capacity,
+        "served_percent": 100 * served_per_s / follower_capacity / (len(fstore.followers) - len(lost_followers)),
+        "served_p99_ms": max(reads["time_to_answer"]["p99_ms"] for reads in during),
+        "refusal_p99_ms": max(reads["time_to_failure"]["p99_ms"] for reads in during),
+        "served_by_second": [reads["answered_per_second"] for reads in seconds],
+        "served_p99_ms_by_second": [reads["time_to_answer"]["p99_ms"] for reads in seconds],
+        "refusal_p99_ms_by_second": [reads["time_to_failure"]["p99_ms"] for reads in seconds],
+        "outcomes": report["reads"]["outcomes"],
+    }
+    yield "half-fleet", metrics | describe_checks(report)
 
 
 def measure_overload(system: System) -> Phases:
@@ -196,7 +277,7 @@ LOW_RATE: Options = {"bench_option": [("read-rate", 5000)]}
 COST = Scenario(
     "reads per core and added latency of a proxy, on one CPU and cached data",
     measure_cost,
-    ["reads_per_proxy_core_s", "p50_ms", "p99_ms", "failed_reads", "max_load_ratio"],
+    ["reads_per_proxy_core_s", "p50_ms", "p99_ms", "failed_reads", "max_load_ratio", "upstream_connections"],
     DEFAULTS | BASELINES | LOW_RATE | {"proxy_cpus": 1, "cached": True, "data_mib": 512, "memory_mib": 2048},
 )
 FAULTS = Scenario(
@@ -218,4 +299,51 @@ OVERLOAD = Scenario(
     measure_overload,
     ["capacity_per_s", "served_percent", "added_percent", "normal_after_s", "send_delay_p99_ms"],
     DEFAULTS | LOW_RATE | {"seconds": 10, "followers": 2, "follower_cpus": 2},
+)
+# Each row is a miss, and no device is shared. So the one CPU of each follower limits the rate, and not the router.
+COLD_READS: Options = {"scan-percent": 0, "mget-percent": 100, "mget-keys": 8, "zipf": 0, "recent-read-percent": 0}
+SMALL_FLEET: Options = {
+    "follower_cpus": 1,
+    "primary_cpus": 1,
+    "proxy_cpus": 4,
+    "directory": Path("/dev/shm"),
+    "data_mib": 2048,
+    "memory_mib": 64,
+    "seconds": 10,
+    "warmup_seconds": 4,
+    "bench_option": list((COLD_READS | {"sessions": 64, "write-rate": 100, "schema-change-rate": 0}).items()),
+}
+HOT_TABLE = Scenario(
+    "the capacity of six followers for one table",
+    measure_hot_table,
+    ["reads_per_s", "max_load_ratio", "cores", "proxy_cores", "failed_reads"],
+    SMALL_FLEET | {"paths": ["direct", "router"], "followers": 6, "merchants": 4},
+)
+HALF_FLEET = Scenario(
+    "half of the followers are killed at 80% of the fleet's capacity",
+    measure_half_fleet,
+    ["follower_capacity_per_s", "served_percent", "served_p99_ms", "refusal_p99_ms", "send_delay_p99_ms"],
+    SMALL_FLEET | {"paths": ["router"], "followers": 4},
+)
+LOGINS = Scenario(
+    "2,000 users with TLS, on open connections and with 20,000 new ones a second",
+    measure_logins,
+    ["reads_per_s", "p99_ms", "first_read_p99_ms", "failed_reads", "proxy_cores", "upstream_connections"],
+    COST.defaults
+    | {
+        "systems": ["fstore"],
+        "paths": ["router+tls"],
+        "users": True,
+        "followers": 2,
+        "follower_cpus": 2,
+        "proxy_cpus": 12,
+        "log_nodes": LOG_NODE_COUNT,
+        "router_option": [("threads", 8)],
+        "bench_option": [
+            ("read-rate", 10_000),
+            ("sessions", 1000),
+            ("reader-users", 2000),
+            ("connection-rate", 10_000),
+        ],
+    },
 )

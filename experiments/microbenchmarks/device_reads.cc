@@ -223,7 +223,7 @@ class FollowerModel {
     std::vector<std::string> keys(row_count);
     std::vector<RowQuery> queries;
     for (std::string& key : keys) {
-      const history::Row row = dataset_.draw_read_row(random_, merchant, elapsed_);
+      const history::Row row = dataset_.draw_read_row(random_, bench::Dataset::draw_table(random_, merchant), elapsed_);
       const TableId table = get_table_id(row.table);
       key = format_key(row.key);
       queries.push_back({{table, get_table_trees(snapshot_.handles.find(table)->descriptor)}, HashedKey(key)});

@@ -89,6 +89,14 @@ def format_user_line(user: str, rights: str, password: str | None = None, log2_c
     return f"{user} $scrypt$ln={log2_cost},r=8,p=1${salt_text}${digest_text} {rights}\n"
 
 
+def format_generated_user_line(user: str, rights: str, password: str) -> str:
+    """Uses the fast hash of `fstore user set --generate-password`."""
+    salt = os.urandom(16)
+    digest = hashlib.sha256(salt + password.encode()).digest()
+    salt_text, digest_text = (base64.b64encode(value).decode().rstrip("=") for value in (salt, digest))
+    return f"{user} $sha256${salt_text}${digest_text} {rights}\n"
+
+
 class TlsClient(Client):
     def __init__(self, port: int, context: ssl.SSLContext) -> None:
         super().__init__(port)

@@ -147,6 +147,10 @@ void add_read_options(CLI::App& group, bench::Options& options) {
   add_duration_option(group, "--step-delay", options.step_delay, "Time of that step within the measurement")
       ->needs(step_factor);
   add_number_option(group, "--sessions", options.session_count, "Connections per follower", 1, 100'000);
+  add_number_option(group, "--reader-users", options.reader_user_count,
+                    "Readers log in as this many users in turn: --user with the suffix 0, 1, ... and its password", 0,
+                    100'000);
+  group.add_flag("--hot-table", options.reads_one_table, "Read only the first table of the first merchant");
   add_number_option(group, "--roaming-sessions", options.roaming_session_count,
                     "Extra sessions that move to a random node twice a second", 0, 100'000);
   add_number_option(group, "--pipeline", options.pipeline_depth,
@@ -229,6 +233,12 @@ int run_bench_command(bench::Options options, const client::ClientOptions& clien
   const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
   const auto report = client::Connector::create(client_options).and_then([&](const client::Connector& connector) {
     options.connector = connector;
+    for (uint32_t index = 0; index < options.reader_user_count && !options.loads_only; ++index) {
+      auto login =
+          client::Connector::create({client_options.user + std::to_string(index), client_options.password_path});
+      if (!login) return Result<bench::Report>(tl::unexpected(login.error()));
+      options.reader_logins.push_back(std::move(*login));
+    }
     return bench::run_benchmark(options, is_interrupted);
   });
   if (!report) {

@@ -105,8 +105,7 @@ KeyNumber Dataset::draw_recent_key(Random& random, TableNumber table) const {
   return row_count - 1 - random.draw_zipf_rank(row_count, options_.zipf_exponent);
 }
 
-history::Row Dataset::draw_read_row(Random& random, uint32_t merchant, Duration elapsed) const {
-  const TableNumber table = draw_table(random, merchant);
+history::Row Dataset::draw_read_row(Random& random, TableNumber table, Duration elapsed) const {
   const bool is_recent = random.draw_with_percent(options_.recent_read_percent);
   return {table, is_recent ? draw_recent_key(random, table) : draw_popular_key(random, table, elapsed)};
 }

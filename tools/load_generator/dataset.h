@@ -64,7 +64,7 @@ class Dataset {
   KeyNumber draw_popular_key(Random& random, TableNumber table, Duration elapsed) const;
   // Zipf over the age of the rows.
   KeyNumber draw_recent_key(Random& random, TableNumber table) const;
-  history::Row draw_read_row(Random& random, uint32_t merchant, Duration elapsed) const;
+  history::Row draw_read_row(Random& random, history::TableNumber table, Duration elapsed) const;
   // `next_keys` has the next key to append for each table, and an append advances it. A scattered write updates any
   // row.
   history::Operation draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys,

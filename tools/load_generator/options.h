@@ -23,6 +23,8 @@ struct Options {
   std::vector<std::string> routers;
   bool routes_writes = false;
   client::Connector connector;
+  uint32_t reader_user_count = 0;
+  std::vector<client::Connector> reader_logins;  // One for each of those users.
   Peer peer = Peer::kNone;
 
   Duration duration = 60s;
@@ -46,6 +48,7 @@ struct Options {
   history::NameFormats name_formats;
   double zipf_exponent = 0.99;
   Duration hot_set_period{};
+  bool reads_one_table = false;
 
   double read_rate = 40'000;
   double connection_rate = 0;

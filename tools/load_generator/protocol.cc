@@ -16,13 +16,16 @@ using history::Outcome;
 class FstoreProtocol final : public Protocol {
  public:
   FstoreProtocol(const Options& options, const Dataset& dataset)
-      : connector_(options.connector), codec_(options.table_prefix, dataset.get_value_stamp(), options.name_formats) {}
+      : connector_(options.connector),
+        reader_logins_(options.reader_logins),
+        codec_(options.table_prefix, dataset.get_value_stamp(), options.name_formats) {}
 
   [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const override {
     return connector_.open_socket(address);
   }
-  size_t append_handshake(std::string& output, ChannelRole /*role*/) const override {
-    return connector_.append_login(output);
+  size_t append_handshake(std::string& output, ChannelRole role) const override {
+    if (role != ChannelRole::kReader || reader_logins_.empty()) return connector_.append_login(output);
+    return reader_logins_[login_count_++ % reader_logins_.size()].append_login(output);
   }
   size_t append_write(std::string& output, std::span<history::Operation> operations,
                       ValueSource generate_value) const override {
@@ -38,6 +41,8 @@ class FstoreProtocol final : public Protocol {
 
  private:
   client::Connector connector_;
+  std::vector<client::Connector> reader_logins_;
+  mutable std::atomic<size_t> login_count_ = 0;
   history::CommandCodec codec_;
 };
 

@@ -49,12 +49,13 @@ void draw_read(const Context& context, Random& random, Read& read) {
   const bool is_roaming = read.traffic == Traffic::kRoaming;
   const Duration elapsed = read.intended_time - context.schedule.start_time;
   const uint32_t merchant = dataset.draw_merchant(random, elapsed, read.traffic);
-  const auto draw_row = [&] { return dataset.draw_read_row(random, merchant, elapsed); };
+  const auto draw_table = [&] { return options.reads_one_table ? 0 : Dataset::draw_table(random, merchant); };
+  const auto draw_row = [&] { return dataset.draw_read_row(random, draw_table(), elapsed); };
 
   const double percent = random.draw_fraction() * 100;
   const double list_percent = is_roaming ? kRoamingListPercent : options.list_percent;
   if (percent < options.scan_percent) {
-    read.table = Dataset::draw_table(random, merchant);
+    read.table = draw_table();
     read.limit = options.scan_row_count;
     read.kind = random.draw_with_percent(options.recent_read_percent) ? ReadKind::kReverseScan : ReadKind::kScan;
     if (read.kind == ReadKind::kScan) {
