@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "cluster/primary/row_update.h"
 #include "storage/format/coding.h"
 
 namespace fstore {
@@ -16,6 +17,7 @@ std::optional<int64_t> parse_decimal_integer(std::string_view text) {
 
 ConditionResult evaluate_condition(const Mutation& condition, std::optional<std::string_view> value) {
   using enum ConditionResult::Verdict;
+  if (condition.type == Mutation::Type::kUpdateRow) return {.old_row = describe_old_row(condition.update, value)};
   if (condition.type == Mutation::Type::kExpectAbsent) return {value ? kViolated : kHolds};
   if (condition.type == Mutation::Type::kExpectValue) return {value == condition.value ? kHolds : kViolated};
   const std::optional<int64_t> old_value = parse_decimal_integer(value.value_or("0"));

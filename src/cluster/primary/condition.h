@@ -1,4 +1,4 @@
-// The mutations that read a row: the conditions of ROW.CAS, and the increments of ROW.INCRBY.
+// The mutations that read a row: the conditions of ROW.CAS, the increments of ROW.INCRBY, and updates.
 #pragma once
 
 #include <optional>
@@ -16,11 +16,20 @@ struct Increment {
   uint64_t command_index = 0;  // In its transaction, for the reply.
 };
 
+// The row that an update has found.
+struct OldRow {
+  bool exists = false;
+  size_t value_bytes = 0;
+  std::optional<int64_t> integer;  // If the update is an increment, and the row is missing or holds one.
+  std::string value;               // If the update returns it or writes it again.
+};
+
 struct ConditionResult {
   enum class Verdict : uint8_t { kHolds, kViolated, kNotInteger, kMissingPages };
 
   Verdict verdict = Verdict::kHolds;
   int64_t new_value = 0;  // Of an increment that holds.
+  OldRow old_row;         // For an update, which always holds.
 };
 
 // Accepts only decimal digits, after an optional minus sign.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxRoundBytes = 16 * kMiB;
 constexpr size_t kMaxPinnedBytes = kMiB;
+// A client can have thousands of prefetches, and no memory is reserved for their results.
+constexpr size_t kMaxPrefetchedValueBytes = kKiB;
 
 uint64_t compute_row_hash(TableId table, std::string_view key) { return compute_hash(key) + table; }
 
@@ -38,8 +40,9 @@ ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, Table
     collect_missing_pages();
     return {ConditionResult::Verdict::kMissingPages};
   }
-  const ConditionResult result = evaluate_condition(condition, lookup.value);
-  if (remembers_results_) remember_result(table, condition, result);
+  ConditionResult result = evaluate_condition(condition, lookup.value);
+  if (remembers_results_ && (!is_prefetch_ || result.old_row.value.size() <= kMaxPrefetchedValueBytes))
+    remember_result(table, condition, result);
   return result;
 }
 
@@ -82,6 +85,7 @@ size_t ConditionReader::finish_round() {
 }
 
 Task<bool> ConditionReader::reserve_memory(MemoryOwner owner, TimePoint deadline) {
+  is_prefetch_ = false;
   const size_t byte_count = finish_round();
   // All writes have the same timeout, so their deadlines are in the order of their arrival.
   co_return memory_->try_grow(byte_count, owner) ||
@@ -95,7 +99,7 @@ Task<Status> ConditionReader::fetch_missing_pages(RequestContext request) {
 
 Task<bool> ConditionReader::prefetch_missing_pages(RequestContext request) {
   if (!missing_pages_.empty()) {
-    remembers_results_ = true;
+    remembers_results_ = is_prefetch_ = true;
     const size_t byte_count = finish_round();
     if (byte_count <= kMaxSmallReservationBytes && memory_->try_grow(byte_count)) {
       if (co_await fetch_missing_pages(std::move(request))) co_return true;

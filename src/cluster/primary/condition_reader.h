@@ -72,6 +72,7 @@ class ConditionReader {
   boost::unordered_flat_map<PageKey, PageReference> missing_pages_;
   size_t missing_bytes_ = 0;
   bool remembers_results_ = false;
+  bool is_prefetch_ = false;
   bool has_new_results_ = false;  // In this round.
   boost::unordered_flat_map<const Mutation*, KnownResult> known_results_;
 };

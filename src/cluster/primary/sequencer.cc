@@ -150,6 +150,13 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       turn->validation = WriteResult{Outcome::kLeaseConflict, 0, packs.error().message};
     }
     const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
+    if (resolved != nullptr && resolved->copied_bytes > write.size.copied_bytes) {
+      // It needs more of the overlay and of the log. The margin bounds the repetitions if the values keep growing.
+      const size_t added_bytes = resolved->copied_bytes + resolved->copied_bytes / 8 - write.size.copied_bytes;
+      write.size.copied_bytes += added_bytes;
+      write.size.overlay_bytes += added_bytes;
+      continue;
+    }
     const std::optional<WriteCredits::Demand> unmet_demand =
         resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id) : std::nullopt;
     if (!unmet_demand) {
@@ -242,14 +249,21 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
     sequenced.result = std::move(resolved->result);
     sequenced.record = std::move(resolved->record);
     sequenced.buffers = std::move(resolved->buffers);
-    if (sequenced.write.size.changes_schema) {
+    if (resolved->copied_bytes > 0) {
+      const TenantId tenant = sequenced.write.request.tenant;
+      tenants_.get_registry().record_usage(tenant, TenantLimit::kWriteBytes, tenants_.get_settings(tenant),
+                                           resolved->copied_bytes, get_current_time());
+    }
+    if (resolved->changes_schema) {
       schema_ = std::move(resolved->schema);
       sequenced.names = schema_.names;
       if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
-    uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
-    sequenced_bytes_ += sequenced.write.size.overlay_bytes;
-    uncheckpointed_.emplace_back(writer_.append_record(sequenced.record), std::move(overlay));
+    if (!sequenced.record.empty()) {
+      uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
+      sequenced_bytes_ += sequenced.write.size.overlay_bytes;
+      uncheckpointed_.emplace_back(writer_.append_record(sequenced.record), std::move(overlay));
+    }
   } else {
     sequenced.result = std::get<WriteResult>(std::move(turn.validation));
   }
@@ -382,7 +396,7 @@ void Sequencer::send_reply(Reply& reply, WriteResult result) {
 }
 
 void Sequencer::abandon_sequenced_write(SequencedWrite& sequenced, std::string reason) {
-  const bool is_in_log = sequenced.result.outcome == Outcome::kCommitted;
+  const bool is_in_log = !sequenced.record.empty();
   send_reply(sequenced.write.reply,
              {is_in_log ? Outcome::kIndeterminate : Outcome::kUnavailable, 0, std::move(reason)});
 }

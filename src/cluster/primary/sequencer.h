@@ -32,8 +32,8 @@ struct SequencerOptions {
 };
 
 // Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
-// that is committed. A failed validation also waits for the next batch, empty if need be: it may reveal the effect
-// of uncommitted records, and only that commit proves that no successor had changed the data.
+// that is committed. A write that fails or changes nothing also waits for the next batch, empty if need be: it may
+// reveal the effect of uncommitted records, and only that commit proves that no successor had changed the data.
 //
 // Each client's writes are sequenced in order by a task of its own, so whatever one waits for delays no other client:
 // its share of the overlay, its tenant's turn in the log, the pages of a condition, or a merge of its table.

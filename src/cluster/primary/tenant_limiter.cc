@@ -36,7 +36,7 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
       ++usage->get_amount(kWrites);
       usage->get_amount(kWriteBytes) += mutation.key.size() + mutation.value.size();
     }
-    if (mutation.type == kPutRow || mutation.type == kIncrementRow || mutation.is_attachment()) {
+    if (mutation.can_add_row() || mutation.is_attachment()) {
       ++usage->get_amount(kStoredBytes);
     } else if (mutation.type == kRenameTable) {
       Usage& target = usages[tenants.get_tenant_name(mutation.value)];

@@ -14,12 +14,7 @@ TransactionPreparation::TransactionPreparation(const Transaction& transaction, c
     : remaining_mutations_(transaction),
       slice_cost_(slice_cost),
       schema_(schema),
-      validator_(size.operation_count, schema, uncommitted_rows, conditions) {
-  if (!size.changes_schema) return;
-  schema.next_table_id += std::ranges::count_if(transaction, [](const Mutation& mutation) {
-    return mutation.type == Type::kCreateTable || mutation.type == Type::kTruncateTable;
-  });
-}
+      validator_(size.operation_count, schema, uncommitted_rows, conditions) {}
 
 bool TransactionPreparation::prepare_slice(const Snapshot& snapshot) {
   if (sorter_) return sorter_->sort_slice();
@@ -42,7 +37,9 @@ void TransactionPreparation::validate_slice(const Snapshot& snapshot) {
     if (!mutation.table.empty()) lock_name(mutation.table, locks_rows ? Lock::kRows : Lock::kName);
     if (mutation.type == Type::kRenameTable) lock_name(mutation.value, Lock::kName);
   }
+  validator_.get_next_table_id() = schema_.next_table_id;
   const bool continues = validator_.apply_mutations(remaining_mutations_.first(count), snapshot);
+  schema_.next_table_id = validator_.get_next_table_id();
   remaining_mutations_ = remaining_mutations_.subspan(count);
   if (!continues || remaining_mutations_.empty()) validation_ = validator_.finish_validation();
 }
@@ -53,7 +50,9 @@ bool TransactionPreparation::conflicts_with(const Transaction& other) const {
     if (mutation.type == Type::kChangeLease) return locks_leases_;
     if (mutation.type == Type::kDropOtherTables) return true;
     if (mutation.type == Type::kRenameTable && get_lock(mutation.value) != Lock::kNone) return true;
-    return get_lock(mutation.table) >= (mutation.changes_schema() ? Lock::kName : Lock::kRows);
+    const Lock lock = get_lock(mutation.table);
+    if (lock != Lock::kName) return lock == Lock::kRows;
+    return mutation.changes_schema() || (mutation.is_table_optional && !schema_.names.find_table(mutation.table));
   });
 }
 

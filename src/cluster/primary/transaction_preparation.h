@@ -12,7 +12,7 @@ namespace fstore {
 // locked like a name. The other schema changes are repeated on the validator's copy of the names.
 class TransactionPreparation {
  public:
-  // It reserves the ids of the new tables in `schema`. `transaction` begins no lease, which would need the next id at
+  // It takes the ids of the new tables from `schema`. `transaction` begins no lease, which would need the next id at
   // its position. The arguments outlive the preparation.
   TransactionPreparation(const Transaction& transaction, const TransactionSize& size, size_t slice_cost, Schema& schema,
                          const RowIndex& uncommitted_rows, ConditionReader& conditions);
@@ -36,7 +36,7 @@ class TransactionPreparation {
 
   std::span<const Mutation> remaining_mutations_;
   size_t slice_cost_;
-  const Schema& schema_;
+  Schema& schema_;
   TransactionValidator validator_;
   boost::unordered_flat_map<uint64_t, Lock> locks_;  // By the hash of the name. A collision only delays a write.
   std::vector<std::string_view> locked_prefixes_;

@@ -1,5 +1,7 @@
 #include "cluster/primary/transaction_validator.h"
 
+#include "cluster/primary/row_update.h"
+
 namespace fstore {
 
 using Outcome = WriteResult::Outcome;
@@ -14,6 +16,7 @@ constexpr size_t kDropOverheadBytes = 16;
 }  // namespace
 
 void ResolvedTransaction::apply_schema_change(const Operation& operation) {
+  changes_schema = true;
   schema.names.apply_schema_change(operation);
   if (operation.type == OperationType::kSetLease)
     lease_editor.apply_change(decode_valid_value<Lease>(operation.value), schema.leases);
@@ -71,12 +74,15 @@ Validation TransactionValidator::finish_validation() {
 void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapshot& snapshot) {
   if (mutation.type >= Type::kChangeLease) return apply_bulk_mutation(mutation);
   const TableNames& names = resolved_.schema.names;
-  if (!mutation.table.empty()) named_table_ = names.find_table(mutation.table);
+  if (!mutation.table.empty()) {
+    table_name_ = mutation.table;
+    named_table_ = names.find_table(table_name_);
+  }
   const std::optional<TableId> table = named_table_;
   if (mutation.type == Type::kCreateTable) {
     return table ? set_failure(Outcome::kTableExists, mutation.table) : create_table(mutation.table);
   }
-  if (!table) return set_failure(Outcome::kNoTable, mutation.table);
+  if (!table) return apply_to_missing_table(mutation);
   if (mutation.type == Type::kTruncateTable && empty_tables_.contains(*table)) return;
   empty_tables_.erase(*table);
 
@@ -91,7 +97,7 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
       change_schema({OperationType::kRenameTable, *table, mutation.table, mutation.value});
       break;
     case Type::kPutRow:
-      resolved_.record.push_back({OperationType::kPutRow, *table, mutation.key, mutation.value});
+      put_row(mutation.key, mutation.value);
       break;
     case Type::kDeleteRow:
       resolved_.record.push_back({OperationType::kDeleteRow, *table, mutation.key});
@@ -99,6 +105,44 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
     default:
       apply_condition(*table, mutation, snapshot);
   }
+}
+
+void TransactionValidator::apply_to_missing_table(const Mutation& mutation) {
+  if (!mutation.is_table_optional) return set_failure(Outcome::kNoTable, mutation.table);
+  if (mutation.type == Type::kPutRow) put_row(mutation.key, mutation.value);
+  if (mutation.type == Type::kUpdateRow) apply_update(mutation, describe_old_row(mutation.update, std::nullopt));
+}
+
+void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
+  using enum RowUpdate::Action;
+  resolved_.copied_bytes += row.value.size();
+  if (resolved_.copied_bytes > kMaxCopiedValueBytes) return set_failure(Outcome::kTooLarge, {});
+  RowReport& report = resolved_.result.row_reports.emplace_back(evaluate_update(mutation, row));
+  switch (report.effect == RowReport::Effect::kApplied ? mutation.update.action : kNone) {
+    case kNone:
+      break;
+    case kPut:
+    case kPutKeepingDeadline:
+      put_row(mutation.key, mutation.value);
+      break;
+    case kIncrement:
+      put_row(mutation.key, resolved_.buffers.emplace_front(std::to_string(report.new_integer)));
+      break;
+    case kDelete:
+      resolved_.record.push_back({OperationType::kDeleteRow, *named_table_, mutation.key});
+      break;
+    case kSetDeadline:
+      put_row(mutation.key, resolved_.buffers.emplace_front(row.value));
+  }
+  if (mutation.update.returns_value) report.old_value = std::move(row.value);
+}
+
+void TransactionValidator::put_row(std::string_view key, std::string_view value) {
+  if (!named_table_) {
+    named_table_ = resolved_.schema.next_table_id++;
+    change_schema({OperationType::kCreateTable, *named_table_, table_name_});
+  }
+  resolved_.record.push_back({OperationType::kPutRow, *named_table_, key, value});
 }
 
 void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
@@ -141,16 +185,17 @@ void TransactionValidator::change_schema(const Operation& operation) {
 
 void TransactionValidator::apply_condition(TableId table, const Mutation& condition, const Snapshot& snapshot) {
   using enum ConditionResult::Verdict;
-  const auto [verdict, new_value] = evaluate_on_newest_row(table, condition, snapshot);
+  auto [verdict, new_value, old_row] = evaluate_on_newest_row(table, condition, snapshot);
   const bool is_increment = condition.type == Type::kIncrementRow;
   is_missing_page_ |= verdict == kMissingPages;
   if (verdict == kViolated) set_failure(is_increment ? Outcome::kOutOfBounds : Outcome::kConflict, condition.table);
   if (verdict == kNotInteger) set_failure(Outcome::kNotInteger, condition.table);
+  if (failure_) failure_->key = condition.key;
+  if (verdict == kHolds && condition.type == Type::kUpdateRow) return apply_update(condition, std::move(old_row));
   if (verdict != kHolds || !is_increment) return;
   resolved_.result.incremented_values.push_back(
       {decode_valid_value<Increment>(condition.value).command_index, new_value});
-  resolved_.record.push_back(
-      {OperationType::kPutRow, table, condition.key, resolved_.buffers.emplace_front(std::to_string(new_value))});
+  put_row(condition.key, resolved_.buffers.emplace_front(std::to_string(new_value)));
 }
 
 ConditionResult TransactionValidator::evaluate_on_newest_row(TableId table, const Mutation& condition,

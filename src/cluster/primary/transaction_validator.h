@@ -32,6 +32,8 @@ struct ResolvedTransaction {
   Schema schema;  // After the transaction.
   std::forward_list<std::string> buffers;
   WriteResult result;
+  bool changes_schema = false;
+  size_t copied_bytes = 0;               // Of the old values that its updates return or write again.
   bool is_sorted = false;                // By a RecordSorter.
   std::vector<PrefixDrop> prefix_drops;  // Left to drop_other_tables().
   size_t prefix_drop_bytes = 0;          // Of the operations that it has added.
@@ -54,11 +56,17 @@ class TransactionValidator {
   bool apply_mutations(std::span<const Mutation> mutations, const Snapshot& snapshot);
   // For a record that is sequenced before this transaction, and changes nothing that the mutations so far have used.
   void apply_earlier_schema_change(const Operation& operation) { resolved_.apply_schema_change(operation); }
+  // Other records can take ids between two calls of apply_mutations().
+  TableId& get_next_table_id() { return resolved_.schema.next_table_id; }
   // Called once.
   Validation finish_validation();
 
  private:
   void apply_mutation(const Mutation& mutation, const Snapshot& snapshot);
+  void apply_to_missing_table(const Mutation& mutation);
+  void apply_update(const Mutation& mutation, OldRow row);
+  // Creates the named table if it is missing.
+  void put_row(std::string_view key, std::string_view value);
   void apply_bulk_mutation(const Mutation& mutation);
   void change_lease(const LeaseRequest& request);
   void create_table(std::string_view name);
@@ -71,7 +79,8 @@ class TransactionValidator {
   const RowIndex& uncommitted_rows_;
   ConditionReader& conditions_;
   RowIndex own_rows_;                                // Filled only when a condition needs it.
-  std::optional<TableId> named_table_;               // By the last mutation with a name.
+  std::string_view table_name_;                      // Of the last mutation that has one.
+  std::optional<TableId> named_table_;               // By that name.
   boost::unordered_flat_set<TableId> empty_tables_;  // Created by this transaction, and not written since.
   size_t indexed_count_ = 0;
   bool is_missing_page_ = false;

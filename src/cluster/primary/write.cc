@@ -21,7 +21,7 @@ TransactionSize measure_transaction(std::span<const Mutation> mutations) {
   for (const Mutation& mutation : mutations) {
     if (!mutation.table.empty() && std::exchange(previous_table, mutation.table) != mutation.table) ++table_count;
     const size_t operation_count = mutation.type == kTruncateTable || mutation.type == kReplaceTable ? 2 : 1;
-    size.operation_count += operation_count;
+    size.operation_count += operation_count + (mutation.is_table_optional && !mutation.table.empty() ? 1 : 0);
     size.cpu_cost += mutation.changes_schema() || mutation.reads_row() ? kSchemaChangeCost : 1;
     size.overlay_bytes += operation_count * (kOperationOverheadBytes + mutation.table.size()) +
                           2 * mutation.key.size() + mutation.value.size();

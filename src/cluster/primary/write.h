@@ -10,6 +10,28 @@
 
 namespace fstore {
 
+// The most that the updates of one transaction may return or write again, of their rows' old values.
+inline constexpr size_t kMaxCopiedValueBytes = 64 * kMiB;
+
+// Reads a row, and changes it if all conditions hold. Otherwise the transaction continues without that change.
+struct RowUpdate {
+  enum class Action : uint8_t {
+    kNone,
+    kPut,
+    kPutKeepingDeadline,
+    kIncrement,    // The mutation's value is an Increment, whose bounds are ignored. It keeps the deadline.
+    kDelete,       // This and the next apply only to a row that exists.
+    kSetDeadline,  // It is logged as a put of the old value.
+  };
+  enum Condition : uint8_t { kIfAbsent = 1, kIfPresent = 2 };
+
+  Action action = Action::kNone;
+  uint8_t conditions = 0;
+  bool returns_value = false;
+
+  [[nodiscard]] bool can_add_row() const { return action >= Action::kPut && action <= Action::kIncrement; }
+};
+
 // One step of a transaction. Names, keys and values are within the limits of storage/format/types.h.
 struct Mutation {
   enum class Type : uint8_t {
@@ -22,6 +44,7 @@ struct Mutation {
     kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
     kExpectAbsent,
     kIncrementRow,     // `value` is an Increment. It is a condition too, and is logged as a put.
+    kUpdateRow,        // See `update`. It adds a RowReport to the result.
     kChangeLease,      // `value` is a LeaseRequest.
     kDropOtherTables,  // When the transaction ends: those with the prefix `key` that are not of the import `value`.
     kAttachPacks,      // `value` is as in the log, like that of the next two.
@@ -30,13 +53,19 @@ struct Mutation {
   };
 
   Type type = Type::kPutRow;
-  std::string table;  // In a put or a deletion, it may be empty for that of the previous one.
+  std::string table;  // In a put, a deletion or an update, it may be empty for that of the previous one.
   std::string key;
   std::string value;
+  RowUpdate update;
+  // For a put, an update or a truncation: a missing table counts as empty, and is created if a row is added.
+  bool is_table_optional = false;
 
   [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
   [[nodiscard]] bool changes_schema() const { return type < Type::kPutRow || type >= Type::kChangeLease; }
-  [[nodiscard]] bool reads_row() const { return type >= Type::kExpectValue && type <= Type::kIncrementRow; }
+  [[nodiscard]] bool reads_row() const { return type >= Type::kExpectValue && type <= Type::kUpdateRow; }
+  [[nodiscard]] bool can_add_row() const {
+    return type == Type::kPutRow || type == Type::kIncrementRow || (type == Type::kUpdateRow && update.can_add_row());
+  }
 };
 
 // Applied in order and atomically. Each mutation sees the earlier ones.
@@ -46,8 +75,9 @@ struct TransactionSize {
   size_t operation_count = 0;  // Of its record, at most.
   size_t overlay_bytes = 0;    // An estimate.
   size_t cpu_cost = 0;         // In units of one row.
+  size_t copied_bytes = 0;     // The part of `overlay_bytes` for old values, which a validation has found.
   bool reads_rows = false;
-  bool changes_schema = false;
+  bool changes_schema = false;      // Apart from the creation of optional tables.
   bool drops_other_tables = false;  // Their number is unknown, and no other field counts them.
 };
 
@@ -63,13 +93,25 @@ struct IncrementResult {
   bool operator==(const IncrementResult&) const = default;
 };
 
+// What an update has found and done.
+struct RowReport {
+  enum class Effect : uint8_t { kNone, kApplied, kNotInteger, kOverflow };
+
+  Effect effect = Effect::kNone;
+  bool existed = false;
+  size_t old_value_bytes = 0;
+  int64_t new_integer = 0;  // Of an increment.
+  std::string old_value;    // If the update returns it.
+};
+
 struct WriteResult {
   enum class Outcome : uint8_t {
     kCommitted,
     kNoTable,        // `detail` is the table's name.
     kTableExists,    // `detail` is the table's name.
     kLeaseConflict,  // `detail` is the reason.
-    kNotInteger,     // `detail` is the table's name, as for the following two.
+    kTooLarge,       // See kMaxCopiedValueBytes.
+    kNotInteger,     // `detail` is the table's name and `key` that of the row, as for the following two.
     kOutOfBounds,
     kConflict,
     kReadOnly,       // `detail` is the primary's address, empty if unknown.
@@ -83,6 +125,8 @@ struct WriteResult {
   std::string detail;
   LeaseId new_lease = 0;                            // If the transaction began one.
   std::vector<IncrementResult> incremented_values;  // In the order of the increments.
+  std::vector<RowReport> row_reports;               // In the order of the updates.
+  std::string key;
 };
 
 }  // namespace fstore

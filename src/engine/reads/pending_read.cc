@@ -225,6 +225,7 @@ ReadOutcome make_read_outcome(const Snapshot& snapshot, const ReadExecution& exe
       .position = snapshot.point.position,
       .checkpoint_id = snapshot.checkpoint.id,
       .element_count = execution.get_element_count(),
+      .number = execution.get_number(),
       .detail = std::string(execution.get_missing_table())};
 }
 

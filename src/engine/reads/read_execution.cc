@@ -17,6 +17,7 @@ constexpr size_t kMaxFetchBytes = 8 * kMiB;
 // With one more slice, this stays within a node's initial limit on store requests.
 constexpr size_t kMaxPostponedPageCount = 384;
 constexpr size_t kMaxProbedRowCount = 4096;
+constexpr ValueLookup kMissingRow;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ void ReadExecution::continue_lookup(TableId table) {
 
 ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate,
                                                 const PartVisitor* visit_part) {
-  const size_t row_count = request_->rows.size() / 2;
+  const size_t row_count = request_->get_row_count();
   bool is_missing_page = !postponed_pages_.empty();
   if (element_count_ >= probed_row_count_ && !is_missing_page) {
     release_visited_pages();
@@ -67,10 +68,11 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
       const std::optional<ValueLookup>& known_row = known_rows[offset];
       const size_t batch_index = known_row ? 0 : next_batch_index++;
       const ValueLookup* lookup = known_row ? &*known_row : batch.get_result(batch_index);
-      if (lookup == nullptr) {
-        missing_table_ = request_->rows[2 * index];
+      if (lookup == nullptr && !request_->is_table_optional) {
+        missing_table_ = request_->get_table(index);
         return Progress::kNoTable;
       }
+      if (lookup == nullptr) lookup = &kMissingRow;
       slice_bytes_ += kLookupCostBytes;
       is_missing_page = is_missing_page || lookup->is_missing_page;
       if (is_missing_page && !known_row) {
@@ -117,9 +119,9 @@ bool ReadExecution::try_postpone_fetch(size_t next_index) {
 ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch) {
   KnownRows known_rows;
   for (size_t index = begin_index; index < end_index; ++index) {
-    const std::string_view key = request_->rows[2 * index + 1];
+    const std::string_view key = request_->get_key(index);
     if (!known_rows.emplace_back(probed_rows_.find_row(index, key, snapshot_, *loader_))) {
-      batch.add_row(request_->rows[2 * index], key);
+      batch.add_row(request_->get_table(index), key);
     }
   }
   if (batch.get_row_count() > 0) batch.look_up_rows(snapshot_, tables_, *loader_);
@@ -129,6 +131,11 @@ ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t 
 ReadExecution::Progress ReadExecution::visit_value(std::optional<std::string_view> value, ElementVisitor visit,
                                                    ResultAllocator allocate, const PartVisitor* visit_part) {
   const std::string_view bytes = value.value_or("");
+  if (request_->row_result != ReadRequest::RowResult::kValue) {
+    if (value) number_ += request_->row_result == ReadRequest::RowResult::kLength ? std::ssize(bytes) : 1;
+    ++element_count_;
+    return Progress::kFinished;
+  }
   if (part_offset_ == 0 && !try_extend_result(bytes.size() + kElementOverheadBytes, allocate))
     return Progress::kResultFull;
   if (bytes.size() <= kMaxWholeValueBytes || visit_part == nullptr) {
@@ -162,8 +169,10 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
   tables_.find_tables(snapshot_, {&request_->table, 1}, &table);
   if (table.id == kNoTable) {
     missing_table_ = request_->table;
-    return Progress::kNoTable;
+    return request_->is_table_optional ? Progress::kFinished : Progress::kNoTable;
   }
+  if (request_->scan_result == ReadRequest::ScanResult::kMatchingKeys)
+    return scan_matching_keys(table, visit, allocate);
   if (!scan_) scan_.emplace(table.id, request_->get_key_range(), request_->direction, request_->limit, needs_values);
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   std::optional<std::string> refused_key;
@@ -192,6 +201,26 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
   }
   if (progress == TableScan::Progress::kMissingPages) return Progress::kMissingPages;
   loader_->forget_missing_pages();
+  return progress == TableScan::Progress::kFinished ? Progress::kFinished : Progress::kBudgetExhausted;
+}
+
+ReadExecution::Progress ReadExecution::scan_matching_keys(const ResolvedTable& table, ElementVisitor visit,
+                                                          ResultAllocator allocate) {
+  if (!cursor_scan_) cursor_scan_ = std::make_unique<CursorScan>(*request_, table.id);
+  cursor_scan_->set_read_ahead_bytes(read_ahead_bytes_);
+  bool is_result_full = false;
+  const auto progress =
+      cursor_scan_->run_slice(*request_, snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key) {
+        is_result_full = !try_extend_result(key.size() + kElementOverheadBytes, allocate);
+        if (is_result_full) return false;
+        visit(key);
+        ++element_count_;
+        return true;
+      });
+  number_ = static_cast<int64_t>(cursor_scan_->get_next_cursor());
+  if (progress == TableScan::Progress::kMissingPages) return Progress::kMissingPages;
+  loader_->forget_missing_pages();
+  if (is_result_full) return Progress::kResultFull;
   return progress == TableScan::Progress::kFinished ? Progress::kFinished : Progress::kBudgetExhausted;
 }
 

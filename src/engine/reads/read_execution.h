@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "engine/core/table_cache.h"
+#include "engine/reads/cursor_scan.h"
 #include "engine/reads/probed_rows.h"
 #include "engine/reads/read_request.h"
 
@@ -46,9 +47,12 @@ class ReadExecution {
   void forget_probed_rows() { probed_rows_.clear(); }
 
   [[nodiscard]] size_t get_element_count() const { return element_count_; }
+  // See ReadOutcome::number.
+  [[nodiscard]] int64_t get_number() const { return number_; }
   // Changes whenever it produces rows or passes deleted ones.
   [[nodiscard]] size_t get_progress_counter() const {
-    return element_count_ + (scan_ ? scan_->get_skipped_bytes() : 0);
+    return element_count_ + (scan_ ? scan_->get_skipped_bytes() : 0) +
+           (cursor_scan_ ? cursor_scan_->get_progress_counter() : 0);
   }
   // The work of the last slice, in bytes copied.
   [[nodiscard]] size_t get_slice_bytes() const { return slice_bytes_; }
@@ -71,6 +75,7 @@ class ReadExecution {
   // Returns true if the part was the last.
   bool visit_next_part(std::string_view value, PartVisitor visit_part);
   Progress scan_rows(ElementVisitor visit, ResultAllocator allocate);
+  Progress scan_matching_keys(const ResolvedTable& table, ElementVisitor visit, ResultAllocator allocate);
   Progress list_tables(ElementVisitor visit, ResultAllocator allocate);
   void release_visited_pages();
   // Counts `byte_count` as part of the result, unless it does not fit.
@@ -81,6 +86,7 @@ class ReadExecution {
   TableCache& tables_;
   PageLoader* loader_;
   size_t element_count_ = 0;
+  int64_t number_ = 0;
   size_t result_bytes_ = 0;
   size_t slice_bytes_ = 0;
   size_t part_offset_ = 0;     // In the next element.
@@ -95,6 +101,7 @@ class ReadExecution {
   size_t next_probe_index_ = 0;
   std::string_view missing_table_;
   std::optional<TableScan> scan_;
+  std::unique_ptr<CursorScan> cursor_scan_;
   std::optional<KeyRange> remaining_names_;
 };
 

@@ -13,14 +13,15 @@ void sample_keys(const ReadRequest& request, const Snapshot& snapshot, KeySample
     const std::optional<TableId> table = snapshot.names.find_table(name);
     if (table) sampler.add_sample(*table, key, row_count, request.arrival_time);
   };
+  if (request.scan_result == ReadRequest::ScanResult::kMatchingKeys) return;
   if (request.type == ReadRequest::Type::kScan) {
     const KeyRange range = request.get_key_range();
     const std::string_view end_key = range.upper ? std::string_view(*range.upper) : kEndOfTable;
     return add_sample(request.table, request.direction == Direction::kForward ? range.lower : end_key, request.limit);
   }
-  const size_t row_count = std::min(request.rows.size() / 2, kMaxSamplesPerRead);
+  const size_t row_count = std::min(request.get_row_count(), kMaxSamplesPerRead);
   for (size_t index = 0; index < row_count && sampler.is_sample_due(request.arrival_time); ++index) {
-    add_sample(request.rows[2 * index], request.rows[2 * index + 1], 1);
+    add_sample(request.get_table(index), request.get_key(index), 1);
   }
 }
 

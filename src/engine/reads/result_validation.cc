@@ -43,13 +43,13 @@ bool is_result_unchanged(const ReadRequest& request, const LogPoint& earlier_poi
   const Position position = snapshot.point.position;
   const bool has_later_records = snapshot.checkpoint.point.position <= earlier_point.position;
   if (!has_later_records || position < earlier_point.position || !request.reads_rows() ||
-      request.rows.size() > 2 * kMaxBatchSize) {
+      request.get_row_count() > kMaxBatchSize) {
     return false;
   }
   const bool is_scan = request.type == ReadRequest::Type::kScan;
   boost::container::static_vector<std::string_view, kMaxBatchSize> names;
   if (is_scan) names.push_back(request.table);
-  for (size_t index = 0; index < request.rows.size(); index += 2) names.push_back(request.rows[index]);
+  for (size_t index = 0; index < request.get_row_count(); ++index) names.push_back(request.get_table(index));
   size_t change_count = 0;
   const auto keeps_names = [&](const Memtable::SchemaChange& change) {
     return ++change_count <= kMaxComparedCount && std::ranges::find(names, change.operation.key) == names.end();
@@ -67,7 +67,7 @@ bool is_result_unchanged(const ReadRequest& request, const LogPoint& earlier_poi
                                 earlier_point.position, position);
     }
     for (size_t index = 0; index < names.size(); ++index) {
-      const HashedKey key(request.rows[2 * index + 1]);
+      const HashedKey key(request.get_key(index));
       if (!is_row_unchanged(*memtable, resolved[index].id, key, earlier_point.position, position)) return false;
     }
     return true;

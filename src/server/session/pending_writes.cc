@@ -23,14 +23,17 @@ std::string describe_failure(const WriteResult& result) {
     case Outcome::kLeaseConflict:
       return fmt::format("CONFLICT position={} {}", result.position, result.detail);
     case Outcome::kConflict:
-      return fmt::format("CONFLICT position={} the condition on a row of table {} does not hold", result.position,
-                         quote_text(result.detail));
+      return fmt::format("CONFLICT position={} the condition on row {} of table {} does not hold", result.position,
+                         quote_text(result.key), quote_text(result.detail));
     case Outcome::kOutOfBounds:
-      return fmt::format("CONFLICT position={} the incremented value of a row of table {} is out of bounds",
-                         result.position, quote_text(result.detail));
+      return fmt::format("CONFLICT position={} the incremented value of row {} of table {} is out of bounds",
+                         result.position, quote_text(result.key), quote_text(result.detail));
     case Outcome::kNotInteger:
-      return fmt::format("ERR position={} the value of a row of table {} is not an integer or out of range",
-                         result.position, quote_text(result.detail));
+      return fmt::format("ERR position={} the value of row {} of table {} is not an integer or out of range",
+                         result.position, quote_text(result.key), quote_text(result.detail));
+    case Outcome::kTooLarge:
+      return fmt::format("ERR position={} the values that the transaction reads exceed the limit of {} bytes",
+                         result.position, kMaxCopiedValueBytes);
     case Outcome::kReadOnly:
       return fmt::format("READONLY primary={} this node is not the primary",
                          result.detail.empty() ? "unknown" : result.detail);

@@ -1,0 +1,65 @@
+#include "engine/reads/cursor_scan.h"
+
+#include "engine/reads/glob_pattern.h"
+
+namespace fstore {
+
+uint64_t ScanCursors::compute_cursor(TableId table, std::string_view key) {
+  constexpr uint64_t kMaxCursor = (uint64_t{1} << 53) - 1;
+  constexpr uint64_t kTableMultiplier = 0x9e3779b97f4a7c15;
+  return 1 + (compute_hash(key) + table * kTableMultiplier) % kMaxCursor;
+}
+
+uint64_t ScanCursors::add_key(TableId table, std::string_view key) {
+  const uint64_t cursor = compute_cursor(table, key);
+  const std::scoped_lock lock(mutex_);
+  keys_[cursor % keys_.size()] = key;
+  return cursor;
+}
+
+std::optional<std::string> ScanCursors::find_key(TableId table, uint64_t cursor) {
+  const std::scoped_lock lock(mutex_);
+  const std::string& key = keys_[cursor % keys_.size()];
+  return compute_cursor(table, key) == cursor ? std::optional(key) : std::nullopt;
+}
+
+CursorScan::CursorScan(const ReadRequest& request, TableId table) : table_(table), remaining_count_(request.limit) {
+  range_.intersect_with_prefix(get_literal_prefix(request.pattern));
+  const std::optional<std::string> key = request.cursor != 0 ? request.cursors->find_key(table, request.cursor) : "";
+  is_searching_ = !key;
+  start_scan(key.value_or(""));
+}
+
+void CursorScan::start_scan(std::string_view first_key) {
+  KeyRange range = range_;
+  if (first_key > range.lower) range.lower = first_key;
+  // The key after the last examined one gives the next cursor.
+  const size_t limit = is_searching_ || remaining_count_ == SIZE_MAX ? SIZE_MAX : remaining_count_ + 1;
+  scan_.emplace(table_, std::move(range), Direction::kForward, limit, /*needs_values=*/false);
+}
+
+TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snapshot& snapshot, const TableTrees& trees,
+                                          PageLoader& loader, size_t budget_bytes, KeyVisitor visit) {
+  std::optional<std::string> restart_key;
+  const auto examine_key = [&](std::string_view key, std::string_view /*value*/) {
+    if (restart_key) return;
+    ++visited_count_;
+    if (is_searching_) {
+      if (ScanCursors::compute_cursor(table_, key) == request.cursor) restart_key = key;
+    } else if (remaining_count_ == 0) {
+      next_cursor_ = request.cursors->add_key(table_, key);
+    } else if (matches_pattern(request.pattern, key) && !visit(key)) {
+      restart_key = key;
+    } else if (remaining_count_ != SIZE_MAX) {
+      --remaining_count_;
+    }
+  };
+  scan_->set_read_ahead_bytes(read_ahead_bytes_);
+  const TableScan::Progress progress = scan_->run_slice(snapshot, trees, loader, budget_bytes, examine_key);
+  if (!restart_key && !(is_searching_ && progress == TableScan::Progress::kFinished)) return progress;
+  is_searching_ = false;
+  start_scan(restart_key.value_or(""));
+  return TableScan::Progress::kBudgetExhausted;
+}
+
+}  // namespace fstore
