@@ -276,7 +276,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("cluster/checkpoint/full_store_collector.cc", " + open.lease.duration_ms", "")
     ],
     "history-segments-behind-seal": [
-        Edit("storage/metadata/history_reader.cc", "return discard_reads();", "return reads_.pop_front();")
+        Edit("storage/metadata/log_cursor.cc", "return discard_reads();", "return reads_.pop_front();")
     ],
     "history-renamed-table": [Edit("storage/metadata/past_tables.cc", "skipped_tables_.insert(table);", "")],
 }

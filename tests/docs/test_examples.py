@@ -24,6 +24,7 @@ PAGES = {
             "fstore", "FSTORE_CREATE_HISTORY=24h fstore"
         )
     ],
+    "docs/change-feed.md": ["FSTORE_CREATE_HISTORY=24h " + START_CLUSTER],
     "docs/clients.md": [],
     "docs/commands.md": [START_CLUSTER],
     "docs/import-export.md": [START_CLUSTER],

@@ -86,6 +86,7 @@ def port(request, shared):
 def test_every_command_has_a_refusal_test(shared, port):
     tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS}
     tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LINK", "LOG.WAIT"}
+    tested_names |= {"LOG.READ"}  # In test_change_feed.py.
     tested_names |= {"SENTINEL", "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"}  # In test_topology.py.
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names
 

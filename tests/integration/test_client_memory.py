@@ -244,7 +244,7 @@ def build_hostile_requests(large_row_count):
     short_commands = b"IMPORT.BEGIN LEASE 1,IMPORT.RENEW 1,IMPORT.ABORT 1,EXPORT.BEGIN LEASE 1,EXPORT.RENEW 1,"
     short_commands += b"EXPORT.END 1,SNAPSHOT.BEGIN,SNAPSHOT.END,MULTI,EXEC,DISCARD,PROMOTE,REPLICATE,QUIT,HELLO 3,"
     short_commands += b"LINK 0 0 0,"
-    short_commands += b"ROLE,TOPOLOGY,SLOWLOG GET -1,CLIENT LIST,PURGE REWRITE 1 1,LOG.WAIT 1"
+    short_commands += b"ROLE,TOPOLOGY,SLOWLOG GET -1,CLIENT LIST,PURGE REWRITE 1 1,LOG.WAIT 1,LOG.READ 0 WAIT 0"
     conditions = b"".join(encode_command(["ROW.CAS", "large", key + "x", "ABSENT", "DEL"]) for key in large_keys)
     return [
         *(encode_command(command) for command in commands),

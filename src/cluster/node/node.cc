@@ -68,6 +68,8 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       engine_(reclaimer_, environment.adoption),
       adopter_(engine_, environment.store, fetcher_, shared_cache_, roots_, errors_,
                options_.primary.overlay_limit_bytes, options_.min_retention),
+      feed_(environment.feed, environment.store, roots_, engine_,
+            {options_.memory_cache_bytes, options_.min_retention}),
       replica_{environment.store,
                errors_,
                roots_,
@@ -77,6 +79,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                adopter_,
                freshness_,
                recent_segments_,
+               feed_,
                client_memory_,
                shared_cache_.get_coordinator_client(),
                options_.role == StartupRole::kCacheOnly,
@@ -117,6 +120,7 @@ void Node::start() {
       warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, shared_cache_, cached_checkpoint_id_));
     });
   }
+  feed_.start();
   environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
     // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.

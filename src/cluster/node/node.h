@@ -13,6 +13,7 @@
 #include "cluster/node/cache_eraser.h"
 #include "cluster/node/node_api.h"
 #include "cluster/node/role_driver.h"
+#include "engine/feed/change_feed.h"
 #include "engine/prewarm/hot_set_saver.h"
 #include "engine/prewarm/prewarmer.h"
 
@@ -42,6 +43,7 @@ class Node final : public NodeApi {
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
   Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) override;
+  Future<FeedBatch> read_changes(FeedRequest request) override { return feed_.read_changes(std::move(request)); }
   Future<Status> promote() override;
   void record_client_contact() override { roles_.record_client_contact(environment_.control.get_time()); }
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
@@ -80,6 +82,7 @@ class Node final : public NodeApi {
   Adopter adopter_;
   FreshnessSchedule freshness_;
   RecentSegments recent_segments_;
+  ChangeFeed feed_;
   Replica replica_;
   Prewarmer prewarmer_;
   HotSetSaver hot_set_saver_;

@@ -16,6 +16,7 @@
 #include "cluster/replication/log_status.h"
 #include "cluster/replication/subscriber_info.h"
 #include "engine/core/engine.h"
+#include "engine/feed/feed_request.h"
 #include "runtime/base/future.h"
 #include "runtime/net/transport.h"
 #include "storage/metadata/history_policy.h"
@@ -89,6 +90,8 @@ class NodeApi {
   // kAnyTerm.
   virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term,
                                            TimePoint start_time) = 0;
+  // Completes at the latest a second after the request's deadline.
+  virtual Future<FeedBatch> read_changes(FeedRequest request) = 0;
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
   // A client or a router has asked for the primary, which shows that this node is not isolated.

@@ -61,6 +61,7 @@ struct NodeEnvironment {
   HotPageOptions hot_pages;
   Status unused_hot_page_status;  // An error if those of an earlier process could not be deleted.
   CheckpointWorkers checkpoint_workers;
+  Executor& feed = warm;  // The change feed.
 };
 
 }  // namespace fstore

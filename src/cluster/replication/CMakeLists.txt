@@ -1,1 +1,1 @@
-fstore_add_library(replication fstore_admission fstore_adoption)
+fstore_add_library(replication fstore_admission fstore_adoption fstore_feed)

@@ -1,5 +1,6 @@
 #include "cluster/replication/replica.h"
 
+#include "engine/feed/change_feed.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -14,6 +15,7 @@ Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segm
 Status apply_segment(const Replica& replica, const Segment& segment) {
   return replica.engine.apply_segment(segment).map([&] {
     if (!segment.header.is_partial) replica.recent_segments.add_segment(segment);
+    replica.feed.add_applied_segment(segment);
   });
 }
 

@@ -9,6 +9,8 @@
 
 namespace fstore {
 
+class ChangeFeed;
+
 // The parts of a node that exist in every role.
 struct Replica {
   ObjectStore& store;
@@ -20,6 +22,7 @@ struct Replica {
   Adopter& adopter;
   FreshnessSchedule& freshness;
   RecentSegments& recent_segments;
+  ChangeFeed& feed;
   MemoryAccount& client_memory;
   CoordinatorClient& membership;
   bool is_cache_only = false;  // It holds packs for its peers, and needs no log.
@@ -28,7 +31,7 @@ struct Replica {
 
 // Repeats Engine::stage_segment_slice() until it is complete, and lets the executor run other work in between.
 Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names = nullptr);
-// Engine::apply_segment(), which also adds the segment to the recent ones.
+// Engine::apply_segment(), which also adds the segment to the recent ones and to the change feed.
 Status apply_segment(const Replica& replica, const Segment& segment);
 // Decodes and applies a segment that is known to be committed, subject to the overlay limit.
 Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes);

@@ -157,7 +157,7 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
 }
 
 Duration ReadSession::get_wait_timeout(const ReadRequest& request) const {
-  return std::min(request.options.wait_timeout, is_wait_shortened_ ? kDefaultWaitTimeout : kMaxWaitTimeout);
+  return limit_wait_timeout(request.options.wait_timeout);
 }
 
 // The timeout for pages counts from the read's arrival. It leaves out what the client has asked for: the waits for

@@ -38,6 +38,16 @@ class ReadSession {
     is_wait_shortened_ = true;
     are_all_waits_shortened_ = are_all_waits_shortened_ || is_permanent;
   }
+  // A command other than a read, which also has WAIT, reports its wait with these three.
+  void start_command_wait() { is_wait_shortened_ = are_all_waits_shortened_; }
+  void record_long_command_wait() {
+    is_wait_long_ = true;
+    on_long_wait_();
+  }
+  void finish_command_wait() { is_wait_long_ = false; }
+  [[nodiscard]] Duration limit_wait_timeout(Duration timeout) const {
+    return std::min(timeout, is_wait_shortened_ ? kDefaultWaitTimeout : kMaxWaitTimeout);
+  }
   // True while a read has waited for a snapshot for longer than the default of WAIT.
   [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
   [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }

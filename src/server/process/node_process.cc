@@ -91,7 +91,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
                                               hot_page_disk_.get(),
                                               hot_pages,
                                               unused_hot_page_status,
-                                              {list_executors(flush_loops_), list_executors(compaction_loops_)}});
+                                              {list_executors(flush_loops_), list_executors(compaction_loops_)},
+                                              feed_loop_});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, warm_loop_, options.node, std::move(metrics_listener));
@@ -99,6 +100,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   warm_loop_.post(disable_wakeup_preemption);
   adoption_loop_.post(lower_current_thread_priority_slightly);
   checkpoint_loop_.post(lower_current_thread_priority_slightly);
+  feed_loop_.post(lower_current_thread_priority_slightly);
   node_->start();
   control_loop_.enable_precise_timers();  // Batches and probes are paced in fractions of a millisecond.
   control_loop_.start_thread("control");
@@ -106,6 +108,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   adoption_loop_.start_thread("adoption");
   checkpoint_loop_.start_thread("checkpoint");
   warm_loop_.start_thread("warm");
+  feed_loop_.enable_time_slicing();
+  feed_loop_.start_thread("feed");
   start_checkpoint_workers(flush_loops_, "flush");
   // A step takes up to hundreds of milliseconds, for which a reader on the same CPU must not wait.
   for (EventLoop& loop : compaction_loops_) loop.enable_time_slicing();
@@ -122,7 +126,9 @@ NodeProcess::~NodeProcess() {
   for (std::vector<EventLoop>* loops : {&reader_loops_, &flush_loops_, &compaction_loops_}) {
     for (EventLoop& loop : *loops) loop.stop();
   }
-  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
+  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_, &feed_loop_}) {
+    loop->stop();
+  }
   // Their threads complete futures that the node's coroutines wait for, so they end first.
   store_.reset();
   disk_.reset();

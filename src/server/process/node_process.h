@@ -50,6 +50,7 @@ class NodeProcess {
   EventLoop adoption_loop_;
   EventLoop checkpoint_loop_;
   EventLoop warm_loop_;
+  EventLoop feed_loop_;
   std::vector<EventLoop> reader_loops_;
   // Empty unless the node can become the primary.
   std::vector<EventLoop> flush_loops_;

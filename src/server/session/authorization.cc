@@ -100,6 +100,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kImportCommit:
       return check_right(command, command.name.starts_with("EXPORT.") ? Right::kExport : Right::kImport, permissions);
     case kTableList:  // Lists only ReadRequest::visible_tables.
+    case kLogRead:    // Returns only the changes of readable tables.
     case kInfo:       // See remove_restricted_info().
     case kSlowLog:    // See diagnostic_commands.h, also for kClient.
     case kRole:       // This and the next two list followers only with Right::kMonitor.

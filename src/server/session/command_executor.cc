@@ -3,6 +3,7 @@
 #include "server/resp/link_frames.h"
 #include "server/session/authorization.h"
 #include "server/session/info_reply.h"
+#include "server/session/log_read_command.h"
 #include "server/session/purge_command.h"
 #include "server/session/request_queue.h"
 #include "server/session/snapshot_name.h"
@@ -244,6 +245,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kPurge) return start_operation(complete_purge(parse_purge_command(request.arguments)));
   if (command == CommandId::kLogWait)
     return start_operation(complete_log_wait(parse_log_wait_command(request.arguments)));
+  if (command == CommandId::kLogRead) return execute_log_read(request.arguments);
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
@@ -302,6 +304,16 @@ Wait CommandExecutor::execute_identify(Arguments arguments) {
       arguments.size() == 2 ? parse_unsigned_integer("object", arguments[1]) : make_arity_error("IDENTIFY");
   if (object_id) return start_operation(complete_challenge({*object_id}));
   reject_request(object_id.error().message);
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_log_read(Arguments arguments) {
+  Result<LogReadRequest> request = parse_log_read_command(arguments);
+  if (request) {
+    return start_operation(
+        complete_log_read({worker_, reader_, replies_, login_, client_.id, client_.protocol}, std::move(*request)));
+  }
+  reject_request(request.error().message);
   return Wait::kNone;
 }
 

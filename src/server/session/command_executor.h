@@ -86,6 +86,7 @@ class CommandExecutor {
   Wait execute_replicate(Arguments arguments);
   Wait execute_link(Arguments arguments);
   Wait execute_identify(Arguments arguments);
+  Wait execute_log_read(Arguments arguments);
   Wait execute_sentinel(Arguments arguments);
   Wait execute_subscriber_command(const Request& request);
   void deliver_messages(std::string_view bytes);

@@ -52,6 +52,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
     {"SLOWLOG", kSlowLog, kControl, -2, "Returns the newest slow reads, and what each has waited for."},
     {"LOG.WAIT", kLogWait, kControl, -2, "Waits until the store has the log up to a position."},
+    {"LOG.READ", kLogRead, kControl, -2, "Returns the changes after a position, in whole transactions."},
     {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
     {"PURGE", kPurge, kControl, -3, "Starts a step of fstore purge, and returns which parts are finished."},
     {"REPLICATE", kReplicate, kControl, -1,

@@ -46,6 +46,7 @@ enum class CommandId : uint8_t {
   kInfo,
   kSlowLog,
   kLogWait,
+  kLogRead,
   kPromote,
   kPurge,
   kReplicate,

@@ -4,13 +4,10 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include <atomic>
 #include <optional>
 #include <string>
 
-#include "storage/format/log_segment.h"
-#include "storage/format/root.h"
-#include "storage/object_store/object_store.h"
+#include "storage/metadata/log_cursor.h"
 
 namespace fstore {
 
@@ -29,13 +26,6 @@ std::string format_wall_time(uint64_t time_ms);
 // Returns the newest readable checkpoint of the history that is not after `target`, which is past, and that the export
 // `lease` protects. A position from the newest checkpoint on needs no history.
 Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease = kMaxLeaseId);
-
-// For one segment that the store fails to deliver.
-struct RetryLimit {
-  Duration timeout = 10s;
-  const std::atomic<bool>* is_interrupted = nullptr;
-  Duration corruption_timeout{};  // A corrupt segment is read a few times in any case.
-};
 
 using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 

@@ -30,6 +30,9 @@ class FakeNode final : public NodeApi {
                                    TimePoint /*start_time*/) override {
     return writes.emplace_back(std::move(transaction)).promise.get_future();
   }
+  Future<FeedBatch> read_changes(FeedRequest /*request*/) override {
+    return make_ready_future(FeedBatch{.refusal = Refusal::kExpired, .reason = "the node has no log"});
+  }
   Future<Status> promote() override { return promotion.get_future(); }
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override {
     return make_ready_future(ChallengeResponse{ChallengeResponse::Outcome::kWritten, challenge.object_id + 1});

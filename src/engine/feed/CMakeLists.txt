@@ -1,0 +1,1 @@
+fstore_add_library(feed fstore_metadata fstore_reads)

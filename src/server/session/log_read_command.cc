@@ -1,0 +1,202 @@
+#include "server/session/log_read_command.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+
+namespace fstore {
+namespace {
+
+// By ChangeKind.
+constexpr auto kKindNames =
+    std::to_array<std::string_view>({"put", "del", "expire", "create", "drop", "rename", "import"});
+constexpr size_t kReplyHeaderBytes = 64;
+// A long wait consists of several requests to the feed, so it soon ends after its client has gone or lost its rights.
+constexpr Duration kMaxWaitStep = 1s;
+
+// Returns the prefixes of the tables that start with `prefix` and are `readable`, in byte order.
+std::vector<std::string> intersect_prefixes(const PrefixSet& readable, std::string_view prefix) {
+  if (readable.contains_name(prefix)) return {std::string(prefix)};
+  std::vector<std::string> prefixes;
+  std::ranges::copy_if(readable.get_prefixes(), std::back_inserter(prefixes),
+                       [&](std::string_view other) { return other.starts_with(prefix); });
+  return prefixes;
+}
+
+void write_change(const SelectedChange& change, ReplyWriter writer) {
+  const Change& source = *change.source;
+  const bool has_key = change.kind <= ChangeKind::kExpire;
+  const bool has_value = change.kind == ChangeKind::kPut || change.kind == ChangeKind::kRename;
+  writer.write_array_header(source.deadline_ms != 0 ? 5 : 4);
+  writer.write_string(kKindNames[static_cast<size_t>(change.kind)]);
+  writer.write_string(change.get_table());
+  has_key ? writer.write_string(source.key) : writer.write_nil();
+  has_value ? writer.write_string(source.value) : writer.write_nil();
+  if (source.deadline_ms != 0) writer.write_integer(source.deadline_ms);
+}
+
+class LogRead {
+ public:
+  LogRead(LogReadSession session, LogReadRequest request)
+      : session_(session), worker_(session.worker), request_(std::move(request)), memory_(worker_.reads.memory) {}
+
+  Task<> execute() {
+    ReadSession& reads = session_.reader.get_session();
+    reads.start_command_wait();
+    const absl::Cleanup wait_end([&] { reads.finish_command_wait(); });
+    if (!select_prefixes() || !admit_request()) co_return;
+    for (Position cursor = request_.cursor;;) {
+      const TimePoint wait_deadline = start_time_ + reads.limit_wait_timeout(request_.timeout);
+      const FeedBatch batch = co_await worker_.context.node.read_changes(
+          {cursor, prefixes_, request_.limit, std::min(wait_deadline, get_current_time() + kMaxWaitStep)});
+      const TimePoint now = get_current_time();
+      if (batch.next_cursor != cursor || batch.is_at_end) progress_time_ = now;
+      const bool is_final = is_final_batch(batch, now >= wait_deadline, now);
+      if (is_final && !batch.refusal && !co_await encode_reply(batch)) {
+        co_return session_.reader.refuse_read(Refusal::kUnavailable, kMemoryTimeoutReason);
+      }
+      if (session_.login.refresh_user()) {
+        reply_ = {};
+        if (!select_prefixes()) co_return;
+      } else if (is_final) {
+        co_return append_reply(batch);
+      } else {
+        cursor = batch.next_cursor;
+      }
+      reads.record_long_command_wait();
+    }
+  }
+
+ private:
+  void reject_request(std::string_view message) {
+    ReplyWriter(session_.replies.get_tail(), session_.protocol).write_error(message);
+    worker_.counters.denied_requests.increment();
+  }
+
+  // These two return false after they have replied with an error.
+  bool select_prefixes() {
+    prefixes_ = intersect_prefixes(session_.login.get_permissions().get_readable_tables(), request_.prefix);
+    if (!prefixes_.empty()) return true;
+    reject_request(
+        session_.login.is_authenticated()
+            ? fmt::format("NOPERM this user has no right to read tables with prefix {}", quote_text(request_.prefix))
+            : "NOAUTH Authentication required.");
+    return false;
+  }
+
+  bool admit_request() {
+    for (const TenantLimit limit : {TenantLimit::kReads, TenantLimit::kReadBytes}) {
+      if (!worker_.tenants.limits_any_tenant(limit)) continue;
+      for (const std::string& prefix : prefixes_) {
+        const TenantId tenant = get_tenant(prefix);
+        const TenantSettings settings = worker_.tenants.get_settings(tenant);
+        if (tenant == kNoTenant ||
+            worker_.tenants.get_registry().is_within_rate(tenant, limit, settings, start_time_)) {
+          continue;
+        }
+        session_.reader.refuse_read(Refusal::kUnavailable,
+                                    describe_exceeded_limit(worker_.tenants.get_tenant_name(prefix), limit, settings));
+        return false;
+      }
+    }
+    for (const std::string& prefix : prefixes_) charge_tenant(prefix, TenantLimit::kReads, 1);
+    return true;
+  }
+
+  // A consumer of all tables belongs to no tenant, so that one tenant's limit does not delay the others' changes.
+  [[nodiscard]] TenantId get_tenant(std::string_view prefix) const {
+    return prefix.empty() ? kNoTenant : get_tenant_id(worker_.tenants.get_tenant_name(prefix));
+  }
+
+  void charge_tenant(std::string_view prefix, TenantLimit limit, uint64_t amount) {
+    if (prefix.empty() || amount == 0 || !worker_.tenants.limits_any_tenant(limit)) return;
+    const TenantId tenant = get_tenant(prefix);
+    worker_.tenants.get_registry().record_usage(tenant, limit, worker_.tenants.get_settings(tenant), amount,
+                                                get_current_time());
+  }
+
+  [[nodiscard]] bool is_final_batch(const FeedBatch& batch, bool has_wait_ended, TimePoint now) const {
+    if (batch.refusal == Refusal::kBehind || batch.refusal == Refusal::kLoading) return has_wait_ended;
+    if (batch.refusal || !batch.changes.empty()) return true;
+    if (has_wait_ended && (batch.is_at_end || batch.next_cursor != request_.cursor)) return true;
+    return now - progress_time_ >= worker_.context.options.page_fetch_timeout;
+  }
+
+  // Returns false if the memory for the reply is not granted.
+  Task<bool> encode_reply(const FeedBatch& batch) {
+    const TenantId tenant = prefixes_.size() == 1 ? get_tenant(prefixes_.front()) : kNoTenant;
+    const MemoryOwner owner{session_.client, tenant};
+    size_t remaining_bytes = kReplyHeaderBytes + batch.max_encoded_bytes;
+    if (!memory_.try_grow(remaining_bytes, owner) &&
+        !co_await memory_.wait_to_grow(remaining_bytes, owner, start_time_, get_current_time() + kMemoryTimeout)) {
+      co_return false;
+    }
+    const CpuFlow flow{get_bulk_flow_id(tenant), worker_.tenants.get_settings(tenant).weight};
+    byte_counts_.assign(prefixes_.size(), 0);
+    std::string& output = reply_.get_tail();
+    ReplyWriter writer(output, session_.protocol);
+    output.reserve(std::min(remaining_bytes, kChunkBytes));
+    writer.write_array_header(2);
+    writer.write_integer(batch.next_cursor);
+    writer.write_array_header(batch.record_count);
+    for (auto change = batch.changes.begin(), record_end = change; change != batch.changes.end(); ++change) {
+      const size_t max_bytes = change->get_max_encoded_bytes();
+      if (output.size() + max_bytes > output.capacity()) {
+        reply_.seal_tail();
+        co_await worker_.reads.turns.wait_for_turn(flow);
+        worker_.reads.turns.record_work(kTurnBytes, flow, get_current_time());
+        output.reserve(std::max(max_bytes, std::min(remaining_bytes, kChunkBytes)));
+      }
+      remaining_bytes -= max_bytes;
+      const size_t offset = output.size();
+      if (change == record_end) {
+        const Position position = change->source->position;
+        while (record_end != batch.changes.end() && record_end->source->position == position) ++record_end;
+        writer.write_array_header(2);
+        writer.write_integer(position);
+        writer.write_array_header(record_end - change);
+      }
+      write_change(*change, writer);
+      byte_counts_[change->prefix_index] += output.size() - offset;
+    }
+    co_return true;
+  }
+
+  void append_reply(const FeedBatch& batch) {
+    if (batch.refusal) return session_.reader.refuse_read(*batch.refusal, batch.reason, batch.store_error);
+    if (batch.next_cursor == request_.cursor && !batch.is_at_end) {
+      return session_.reader.refuse_read(Refusal::kUnavailable,
+                                         "the node is still reading the history up to the cursor; repeat the request");
+    }
+    for (size_t index = 0; index < prefixes_.size(); ++index) {
+      charge_tenant(prefixes_[index], TenantLimit::kReadBytes, byte_counts_[index]);
+    }
+    ReadSession& reads = session_.reader.get_session();
+    if (!reads.is_in_snapshot()) reads.advance_position(batch.next_cursor);
+    session_.replies.append_buffer(reply_);
+    session_.replies.get_memory().merge(memory_);
+    session_.replies.release_unused_memory();
+  }
+
+  // Encoding and sending it take about one turn.
+  static constexpr size_t kChunkBytes = 64 * kKiB;
+
+  LogReadSession session_;
+  SessionWorker& worker_;
+  const LogReadRequest request_;
+  const TimePoint start_time_ = get_current_time();
+  TimePoint progress_time_ = start_time_;
+  std::vector<std::string> prefixes_;
+  std::vector<size_t> byte_counts_;  // Of the reply, by prefix.
+  OutputBuffer reply_;
+  MemoryReservation memory_;
+};
+
+}  // namespace
+
+Task<> complete_log_read(LogReadSession session, LogReadRequest request) {
+  LogRead read(session, std::move(request));
+  co_await read.execute();
+}
+
+}  // namespace fstore
