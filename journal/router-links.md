@@ -78,3 +78,13 @@ Keeping `checkpoint_id` monotonic refused reads while only an unreachable node h
 
 `src/router` did not shrink. The pool's rules for opening connections, the routing by checkpoint and the divided waits of snapshots are gone, but links, the limits, load shedding
 and monitoring are larger.
+
+## Jitter was taken for a queue
+
+On separate virtual machines with a round trip of 1 to 5 ms (p99 15 to 75 ms), two followers served 38,000 reads/s each directly, but only 4,000 to 14,000 through the router,
+which refused 60% of the reads and sent 7,000 a second to the primary. Every reply was over 1.5 ms later than the smallest round trip, so the limits fell to their minimum. All nodes
+then looked full, and the refusals kept the overload state alive. The estimate of a base delay did not help, because it rose only while few reads were outstanding.
+
+Latency alone cannot tell a queue from a slow network. The node now reports on each link whether its thread waited for under 5% of the last 5 ms, or its socket stayed blocked. Only then does a delay count,
+and the base delay is gone. Behind `fstore bench delay-proxy --jitter 30ms` at 16,000 reads/s, the primary got 11,142 of 197,000 reads before, and 276 to 923 afterwards. That rate did not reproduce the refusals.
+`JitterOfTheNetworkIsNoOverload` covers them in virtual time.

@@ -282,13 +282,15 @@ void add_delay_proxy_command(CLI::App& parent, int& exit_code) {
   struct Arguments {
     std::string address;
     std::string target;
-    Duration delay = 500us;
+    bench::ProxyDelay delay;
   };
   CLI::App& command = *parent.add_subcommand("delay-proxy", "Forward connections with a delay, as a network does");
   auto arguments = std::make_shared<Arguments>();
   command.add_option("--listen", arguments->address, "HOST:PORT to listen on")->required();
   command.add_option("--target", arguments->target, "HOST:PORT to forward to")->required();
-  add_duration_option(command, "--delay", arguments->delay, "Delay in each direction");
+  add_duration_option(command, "--delay", arguments->delay.minimum, "Delay in each direction");
+  add_duration_option(command, "--jitter", arguments->delay.max_jitter,
+                      "Largest further delay, which changes every 40 ms");
   command.callback([arguments, &exit_code] {
     const Status status = resolve_address(arguments->target).and_then([&](const SocketAddress& target) {
       return listen_on_address(arguments->address).map([&](const FileDescriptor& listener) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "runtime/base/bytes.h"
+#include "tools/load_generator/random.h"
 
 namespace fstore::bench {
 namespace {
@@ -16,11 +17,20 @@ namespace {
 constexpr size_t kReceiveSize = 64 * kKiB;
 constexpr Duration kStopPollInterval = 100ms;
 constexpr Duration kIdleTimeout = 1h;
+constexpr Duration kJitterPeriod = 40ms;
 
 struct Chunk {
   TimePoint due_time;
   std::string bytes;  // Empty at the end of the stream.
 };
+
+// All connections share the jitter of a moment, as on a machine whose CPUs or network device are contended.
+TimePoint get_due_time(ProxyDelay delay) {
+  const TimePoint now = BootClock::now();
+  const double fraction = Random(static_cast<uint64_t>(now.time_since_epoch() / kJitterPeriod), 0).draw_fraction();
+  // The median is a fifteenth of the maximum, and the 90th percentile a quarter.
+  return now + delay.minimum + duration_cast<Duration>(delay.max_jitter / (1 + 29 * fraction));
+}
 
 // A negative `descriptor` only waits.
 bool wait_for_event(int descriptor, int16_t event, Duration timeout) {
@@ -45,7 +55,7 @@ bool send_all(int descriptor, std::string_view bytes) {
 }
 
 // It does not receive while a send waits, so it holds at most the bytes that arrive within `delay`.
-void forward_stream(int source, int destination, Duration delay) {
+void forward_stream(int source, int destination, ProxyDelay delay) {
   std::deque<Chunk> chunks;
   std::string buffer(kReceiveSize, '\0');
   while (true) {
@@ -54,7 +64,7 @@ void forward_stream(int source, int destination, Duration delay) {
     if (wait_for_event(has_ended ? -1 : source, POLLIN, timeout)) {
       const ssize_t size = recv(source, buffer.data(), buffer.size(), 0);
       if (size >= 0 || (errno != EAGAIN && errno != EINTR)) {
-        chunks.push_back({BootClock::now() + delay, {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))}});
+        chunks.push_back({get_due_time(delay), {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))}});
       }
     }
     for (; !chunks.empty() && chunks.front().due_time <= BootClock::now(); chunks.pop_front()) {
@@ -66,7 +76,7 @@ void forward_stream(int source, int destination, Duration delay) {
   }
 }
 
-void forward_connection(const FileDescriptor& client, const SocketAddress& target, Duration delay) {
+void forward_connection(const FileDescriptor& client, const SocketAddress& target, ProxyDelay delay) {
   const Result<FileDescriptor> server = start_connecting(target);
   if (!server) return;
   std::thread requests([&] { forward_stream(client.get(), server->get(), delay); });
@@ -77,7 +87,7 @@ void forward_connection(const FileDescriptor& client, const SocketAddress& targe
 
 }  // namespace
 
-void run_delay_proxy(const FileDescriptor& listener, const SocketAddress& target, Duration delay,
+void run_delay_proxy(const FileDescriptor& listener, const SocketAddress& target, ProxyDelay delay,
                      const std::atomic<bool>& is_stopped) {
   prctl(PR_SET_TIMERSLACK, 1);  // New threads inherit it. The default would add 50 us to each delay.
   while (!is_stopped) {

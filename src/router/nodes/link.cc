@@ -125,6 +125,8 @@ void Link::receive_bytes(std::string_view bytes) {
 void Link::receive_frame(const Frame& frame) {
   if (frame.type == FrameType::kDrain) {
     is_draining_ = true;
+  } else if (frame.type == FrameType::kSaturation) {
+    is_saturated_ = frame.number != 0;
   } else if (frame.type == FrameType::kLogout) {
     receive_logout(frame.id, static_cast<LogoutReason>(frame.number));
   } else if (frame.type == FrameType::kAccept) {

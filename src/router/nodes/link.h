@@ -81,6 +81,7 @@ class Link final : private Stream::Handler {
   TimePoint steady_time_ = kDistantPast;
   std::optional<TimePoint> ping_time_;  // Nothing has arrived since.
   bool is_late_ = false;
+  bool is_saturated_ = false;  // As the node has reported.
   bool is_draining_ = false;
   bool is_closed_ = false;
 

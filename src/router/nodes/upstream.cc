@@ -149,7 +149,7 @@ void Upstream::finish_attempt(std::string_view reply) {
     if (!is_error_reply_ && latency > 0s) pool_.balancer_.record_latency(node_, attempt.latency_class, latency);
     if (!is_error_reply_ && attempt.latency_class <= LatencyClass::kSmall && !was_held_back_) {
       const Duration delay = receive_time_ - attempt.send_time - node_.round_trip_time - 2 * pool_.turn_duration_;
-      node_.limit.record_reply(delay, node_.outstanding_count, receive_time_);
+      node_.limit.record_reply(link_.is_saturated_ ? delay : 0s, node_.outstanding_count, receive_time_);
     }
   }
   if (is_error(reply, "NOAUTH")) {

@@ -19,6 +19,7 @@ class LinkConnection final : private EventLoop::Watcher {
 
  private:
   void handle_events(uint32_t events) override;
+  void measure_saturation();
   void send_output();
   void close();
 
@@ -27,6 +28,9 @@ class LinkConnection final : private EventLoop::Watcher {
   std::shared_ptr<ClientEntry> client_;
   Callback on_close_;
   uint32_t watched_events_ = EPOLLIN;
+  TimePoint sample_time_ = loop_.get_time();
+  Duration sample_wait_time_ = loop_.get_wait_time(sample_time_);  // Of the loop, at `sample_time_`.
+  bool was_output_empty_ = true;                                   // At any time since `sample_time_`.
   bool is_closed_ = false;
   LinkSession session_;
 };

@@ -38,6 +38,7 @@ enum class FrameType : uint8_t {
   kDrain,         // The node is stopping, and closes each stream once it has answered its requests.
   kShortenWaits,  // From the router. The stream's client may be gone, so its reads get at most the default WAIT.
   kReport,        // From the router, once a second. `bytes` describe it, for INFO and `fstore status`.
+  kSaturation,    // From the node, after a change. `number` is 1 while the link's thread or socket has no idle time.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

@@ -66,6 +66,12 @@ void LinkSession::consume_output(size_t byte_count) {
   if (!ready_streams_.empty() && output_.size() < kMaxBulkOutputBytes) schedule_flush();
 }
 
+void LinkSession::set_saturated(bool is_saturated) {
+  if (std::exchange(is_saturated_, is_saturated) != is_saturated) {
+    send_frame({FrameType::kSaturation, 0, is_saturated ? 1U : 0U});
+  }
+}
+
 void LinkSession::list_owners(std::vector<SessionOwner*>& owners) const {
   for (const auto& [id, stream] : streams_) owners.push_back(stream.get());
 }

@@ -31,6 +31,8 @@ class LinkSession {
   [[nodiscard]] bool can_receive() const;
   [[nodiscard]] std::string_view get_output() const { return output_; }
   void consume_output(size_t byte_count);
+  // Tells the router whether its requests queue on this node. Their latency alone can also be that of the network.
+  void set_saturated(bool is_saturated);
   // Each stream closes once it has answered the requests that it has received.
   void drain();
   // True once the owner should close the connection.
@@ -108,6 +110,7 @@ class LinkSession {
                          boost::intrusive::constant_time_size<false>>
       ready_streams_;
   std::optional<TimerId> flush_timer_;
+  bool is_saturated_ = false;
   bool is_draining_ = false;
   bool is_finished_ = false;
   TaskGroup tasks_;

@@ -75,8 +75,10 @@ class RouterBalancingTest : public RouterTest {
   // Each node serves its reads in order. The followers together serve `ratio` times the clients' rate.
   void set_total_capacity(double ratio) {
     const auto service_time = duration_cast<Duration>(kFollowerCount * read_interval_ / ratio);
-    get_latency_ = [this, service_time](const FakeNode& node) {
+    get_latency_ = [this, service_time](FakeNode& node) {
       TimePoint& time = idle_times_[&node];
+      if (time < executor_.get_time()) busy_start_times_[&node] = executor_.get_time();
+      set_saturated(node, executor_.get_time() - busy_start_times_[&node] >= 5ms);
       time = std::max(time, executor_.get_time()) + service_time;
       return time - executor_.get_time();
     };
@@ -102,7 +104,7 @@ class RouterBalancingTest : public RouterTest {
   std::mt19937_64 random_{1};
   FakeNode& victim_ = nodes_[1];
   std::function<std::string()> draw_table_ = [this] { return fmt::format("t{}", random_() % kTableCount); };
-  std::function<Duration(const FakeNode&)> get_latency_ = [](const FakeNode&) { return kUsualLatency; };
+  std::function<Duration(FakeNode&)> get_latency_ = [](const FakeNode&) { return kUsualLatency; };
   // The position advances as often as a primary commits.
   std::function<std::string(const FakeNode&)> get_reply_ = [this](const FakeNode&) {
     return make_row_reply(static_cast<Position>(executor_.get_time().time_since_epoch() / 12ms));
@@ -126,6 +128,7 @@ class RouterBalancingTest : public RouterTest {
   std::vector<Client> clients_;
   std::map<const FakeNode::Connection*, TimePoint> reply_times_;
   std::map<const FakeNode*, TimePoint> idle_times_;
+  std::map<const FakeNode*, TimePoint> busy_start_times_;
   Outcome outcome_;
 };
 
@@ -258,6 +261,23 @@ TEST_F(RouterBalancingTest, LatencyOfTheStoreIsNoOverload) {
   start_clients();
   get_latency_ = [&](const FakeNode&) { return 20ms + random_() % 200 * 1ms; };
   EXPECT_EQ(run_reads(3s).failure_count, 0);
+}
+
+TEST_F(RouterBalancingTest, JitterOfTheNetworkIsNoOverload) {
+  read_interval_ = 10us;
+  client_count_ = 500;
+  start_clients();
+  set_total_capacity(2);
+  // Between 1 and 30 ms for all nodes at once, and rising for the first second.
+  get_latency_ = [this, get_queue_delay = get_latency_, start_time = executor_.get_time()](FakeNode& node) {
+    const Duration elapsed_time = executor_.get_time() - start_time;
+    const Duration jitter = elapsed_time < 1s ? elapsed_time / 35 : 30ms / (1 + elapsed_time / 40ms * 7919 % 29);
+    return get_queue_delay(node) + 1ms + jitter;
+  };
+  Outcome outcome = run_reads(3s);
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LT(outcome.get_p99(), 70ms);
+  EXPECT_LT(outcome.attempt_counts[&nodes_[0]], outcome.attempt_count / 100);
 }
 
 TEST_F(RouterBalancingTest, FrequentCommitsRepeatFewPipelinedReads) {

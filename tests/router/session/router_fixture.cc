@@ -212,6 +212,12 @@ std::vector<Peer*> RouterTest::list_links(const FakeNode& node) {
   return links;
 }
 
+void RouterTest::set_saturated(FakeNode& node, bool is_saturated) {
+  if (std::exchange(node.is_saturated, is_saturated) == is_saturated) return;
+  for (Peer* link : list_links(node))
+    FakeNode::Link::send_frame(*link, {FrameType::kSaturation, 0, is_saturated ? 1U : 0U});
+}
+
 void RouterTest::resume_node(FakeNode& node) {
   node.is_paused = false;
   // A link adds its streams.

@@ -70,6 +70,7 @@ struct FakeNode {
   std::deque<Connection> connections;
   size_t login_count = 0;
   bool rejects_logins = false;
+  bool is_saturated = false;
 };
 
 // Any other command that a node has received.
@@ -100,6 +101,7 @@ class RouterTest : public testing::Test, private StreamTransport {
   void change_password(const std::string& user, const std::string& password);
   // The sockets of the open links to `node`.
   static std::vector<Peer*> list_links(const FakeNode& node);
+  static void set_saturated(FakeNode& node, bool is_saturated);
   void resume_node(FakeNode& node);
 
   // These two run the router until it is idle, without advancing the time. `commands` are inline, one per line.
