@@ -24,7 +24,7 @@ Disk faults are limited to one per generation, including generations that are cr
 | 28 of 40 with a late update of the root | The root named batches that the members had trimmed, or a generation that they had deleted. | A candidate skips trimmed batches if the store has them. The primary backs up the root after each switch. |
 | 27 of 40 with a damaged root | The same, or the backup named no generation, and the repair lost the last writes without a warning. | The same, and the repair asks the log nodes. |
 | 3 of 3,000, without log nodes | After the store had lost the last segments, a follower that lacked them served `LATEST` from the shorter log. | None is possible without asking every node. The fault model now says so. |
-| 1 of 14,500 | The collector of a full store reads leases from the stored log, so it deleted expired history for which an export had a lease on the log nodes. | Open. The check `history` still reports it. |
+| 1 of 14,500 | The collector of a full store reads leases from the stored log, so it deleted expired history for which an export had a lease on the log nodes. | See the last section. |
 
 The backup after a switch is written in the background. Writing it first would add a third PUT to the pause, and would only protect against the loss of both the root
 and the primary within that PUT.
@@ -40,13 +40,19 @@ A member cannot tell a trimmed batch from a damaged one, so its first index alon
 
 ## 70,000 seeds
 
-`scripts/simulate.py` ran seeds 0 to 69,999 with all three scenarios, in 12 minutes on 32 CPUs. 13 failed. None reported a lost acknowledged write or a wrong answer. None is fixed yet.
+`scripts/simulate.py` ran seeds 0 to 69,999 with all three scenarios, in 12 minutes on 32 CPUs. 13 failed. None reported a lost acknowledged write or a wrong answer.
 
-| Seeds | Check | What the log shows |
+| Seeds | Cause | Fix |
 | --- | --- | --- |
-| 12007, 25321 | `history` | The first is the export's lease above. The second has the same message, and was not examined. |
-| 34130, 44140 | `lease` | The collector of a full store revoked an import that the model had as open, presumably because its renewals were only on the log nodes. |
-| 19575, 26679 | `liveness` | In the first, a late update restored the claim of a term, which names the deleted generation of the term before. The candidates' check of the members refuses before the check of the root can restore the newer backup. |
-| 33924, 35460, 47172, 47460 | `liveness` | In the first, a seal is lost, a manifest is newer than the root, and starting nodes report the seal's slot as missing. |
-| 3451, 24685 | `liveness` | A backup of the root was not collected. Not examined; each switch now writes one. |
-| 55977 | `liveness` | A node's disk stayed empty. Not examined. |
+| 12007, 25321, 34130, 44140 | A full store's collector reads leases from the stored log, and missed a new export or a renewal that only the log nodes had. | A lease's begin and renewal are acknowledged once they are stored. |
+| 19575, 26679 | A late update restored the root from before a switch. The checkpointer still had that root's ETag, so its next update succeeded, kept the old generation, and outranked the backup. With the old generation not yet deleted, a takeover would have lost writes. | `replace_root` starts from the last root that the process has stored. A lower generation counts as a rollback. |
+| 33924, 35460, 47172, 47460 | The check of a later manifest assumed that a page of a listing is sorted. Without a lost seal, the mistake only made it look at too few slots. | `visit_objects` sorts each page. |
+| 3451, 24685 | No fault of the collector. With packs of 48 and 157 bytes, the merge backlog took over 400 checkpoints, and each left a new backup. | The recovery timeout starts again whenever the number of runs reaches a new minimum. |
+| 55977 | A node with a clone of another's disk received the member list before it had read its id. The coordinator ignored its announcements without changing the list, so it never saw the conflict. | Choosing an id requests the list again. |
+
+The first guess for 19575 was that candidates check the members before they check the root. That is a second bug, which no seed had reached: a follower that had missed the switch
+never restored the backup. `check_takeover` now checks the root before it refuses.
+
+For the leases, giving the collector the node's applied log would have helped only on the primary. A candidate that is cut off from it, and `fstore history --keep`, would have had to read the
+log nodes without sealing them. Waiting for the store costs these commands up to a segment's delay, and gives both modes the same rule, by which the simulation now judges a lease.
+The opposite case needed the applied log: an abort that only the log nodes had freed no space until the lease's duration had passed.

@@ -194,9 +194,15 @@ class Simulation {
   Task<Status> wait_for_recovery() {
     const size_t max_term = store_.get_root().term + kMaxTakeoversPerNode * options_.roles.size();
     co_await sleep_until(faults_.get_store_faults().get_completion_time());
-    const TimePoint deadline = get_current_time() + kRecoveryTimeout;
+    TimePoint deadline = get_current_time() + kRecoveryTimeout;
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_all_replies(deadline));
+    size_t min_run_count = store_.count_runs();
     for (Term written_term = 0;; co_await sleep_for(kInspectionInterval)) {
+      // With packs of a few rows, a backlog takes hundreds of merge steps, each of which leaves new garbage.
+      if (written_term != 0 && store_.count_runs() < min_run_count) {
+        min_run_count = store_.count_runs();
+        deadline = std::max(deadline, get_current_time() + kRecoveryTimeout);
+      }
       const Status status = co_await check_recovery(written_term, deadline);
       if (store_.get_root().term > max_term) {
         co_return make_error(ErrorCode::kUnavailable, "term {} without faults, expected at most {}",

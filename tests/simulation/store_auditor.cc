@@ -46,8 +46,15 @@ const std::set<PackId>* StoreAuditor::find_exported_packs(LeaseId lease) const {
   return entry != exported_packs_.end() ? &entry->second : nullptr;
 }
 
+size_t StoreAuditor::count_runs() const {
+  size_t run_count = 0;
+  for (const auto& [id, entry] : checkpoints_.get_catalog().tables) run_count += entry.descriptor.runs.size();
+  return run_count;
+}
+
+// No client is told of a lease or a renewal that only the log nodes have.
 void StoreAuditor::record_overdue_leases() {
-  for (const auto& [lease, position] : model_.list_leases(model_.get_position())) {
+  for (const auto& [lease, position] : model_.list_leases(stored_positions_.get_highest_position())) {
     if (send_times_ms_[position] + lease.duration_ms < bucket_.get_executor().get_wall_time_ms())
       releasable_leases_.insert(lease.id);
   }
@@ -61,7 +68,9 @@ void StoreAuditor::allow_lease_release() {
 std::set<LeaseId> StoreAuditor::list_live_exports() const {
   std::set<LeaseId> exports;
   for (const auto& [lease, position] : model_.list_leases(model_.get_position())) {
-    if (lease.state == Lease::State::kExporting && !may_be_released(lease.id)) exports.insert(lease.id);
+    if (lease.state == Lease::State::kExporting && lease.id <= last_stored_lease_ && !may_be_released(lease.id)) {
+      exports.insert(lease.id);
+    }
   }
   return exports;
 }
@@ -126,6 +135,12 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
   needed_segments_[next_slot_.sequence++] = key;
   segment_ends_[next_slot_] = segment.get_end_position();
   stored_positions_.add_observation(get_time(), segment.get_end_position());
+  for (const auto& [lease, position] : model_.list_leases(segment.get_end_position())) {
+    last_stored_lease_ = std::max(last_stored_lease_, lease.id);
+  }
+  for (const LeaseId lease : list_live_exports()) {
+    history_.observe_export(lease, root_, bucket_.get_executor().get_wall_time_ms());
+  }
 }
 
 void StoreAuditor::commit_batch(const SharedBytes& body, bool is_generation_open) {
@@ -157,9 +172,6 @@ void StoreAuditor::commit_records(const Segment& segment) {
       verdict_.report_violation("lost-batch", "{} replaces the committed record at position {}",
                                 get_log_key(header.slot), position);
     }
-  }
-  for (const LeaseId lease : list_live_exports()) {
-    history_.observe_export(lease, root_, bucket_.get_executor().get_wall_time_ms());
   }
   committed_positions_.add_observation(get_time(), model_.get_position());
 }

@@ -50,6 +50,8 @@ class StoreAuditor {
   [[nodiscard]] bool may_be_released(LeaseId lease) const { return released_leases_.contains(lease); }
   // Those of the first checkpoint that knew `lease`. Null until there is one.
   [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
+  // Of all tables in the newest checkpoint.
+  [[nodiscard]] size_t count_runs() const;
   // Of the primary of the term before the root's.
   [[nodiscard]] const std::string& get_predecessor_address() const { return predecessor_address_; }
   // Describes an object or space that the collector has yet to reclaim. While its predecessor is down, a primary may
@@ -86,6 +88,7 @@ class StoreAuditor {
   std::map<Position, uint64_t> record_hashes_;
   std::map<Position, TimePoint> commit_times_;
   std::map<Position, uint64_t> send_times_ms_;
+  LeaseId last_stored_lease_ = 0;
   std::set<LeaseId> releasable_leases_;
   std::set<LeaseId> released_leases_;
   std::map<LeaseId, std::set<PackId>> exported_packs_;

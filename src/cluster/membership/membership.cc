@@ -45,10 +45,10 @@ void Membership::choose_member_id(DiskCache& disk) {
     spdlog::warn("another node has the cache member id {:016x}; choosing a new one", get_member_id());
     member_id_ = random_() | 1;
     conflict_time_ = kNoDeadline;
-    list_version_ = 0;
   } else {
     return;
   }
+  list_version_ = 0;  // A conflict does not change the coordinator's version.
   disk.set_member_id(member_id_ ^ zone_mask, static_cast<uint32_t>(random_()));
 }
 

@@ -89,8 +89,8 @@ void WriteGate::execute_write(ClientWrite write) {
   const auto needs_space = [&] { return !std::ranges::all_of(write.transaction, is_allowed_when_full); };
   if (components_.primary->is_store_full() && needs_space())
     return write.reply.set_value({kUnavailable, 0, "the store is full"});
-  write.reply = make_import_revocable(replica_, write.transaction, std::move(write.reply),
-                                      write.start_time + write_timeout_, tasks_);
+  write.reply = prepare_lease_change(replica_, write.transaction, std::move(write.reply),
+                                     write.start_time + write_timeout_, tasks_);
   if (components_.primary->is_log_tail_full() && needs_space()) {
     return write.reply.set_value({kUnavailable, 0, "the log after the newest checkpoint is too long"});
   }

@@ -15,20 +15,30 @@ namespace {
 constexpr Duration kRetryPeriod = ErrorReporter::kFullStoreRetryPeriod;
 // While space remains to be reclaimed, a checkpointer without writes publishes at least once in this many intervals.
 constexpr int kIdleIntervalCount = 3;
+constexpr Duration kStoredPollInterval = 10ms;
 
-Task<> reply_after_open_marker(Replica replica, Future<WriteResult> logged, Promise<WriteResult> reply,
-                               TimePoint deadline) {
+bool begins_import(const LeaseRequest& request) {
+  return request.action == LeaseRequest::Action::kBegin && request.lease.state == Lease::State::kImporting;
+}
+
+// A full store's collector knows only the stored log, which is behind while log nodes commit.
+Task<Status> store_lease(Replica replica, LeaseRequest request, WriteResult result) {
+  while (replica.engine.get_stored_position() < result.position) co_await sleep_for(kStoredPollInterval);
+  if (!begins_import(request)) co_return Status();
+  co_return co_await write_open_marker(replica.store, result.new_lease);
+}
+
+Task<> reply_when_lease_is_stored(Replica replica, LeaseRequest request, Future<WriteResult> logged,
+                                  Promise<WriteResult> reply, TimePoint deadline) {
   WriteResult result = co_await logged;
   if (result.outcome == WriteResult::Outcome::kCommitted) {
     TaskGroup tasks;
-    Future<Status> marker = tasks.spawn(write_open_marker(replica.store, result.new_lease));
-    co_await marker.wait_until_ready(deadline);
-    const Status status = marker.is_ready()
-                              ? marker.take_value()
-                              : make_error(ErrorCode::kUnavailable, "timeout while storing the open marker");
+    Future<Status> stored = tasks.spawn(store_lease(replica, request, result));
+    co_await stored.wait_until_ready(deadline);
+    const Status status = stored.is_ready() ? stored.take_value() : make_error(ErrorCode::kUnavailable, "timeout");
     if (!status) {
-      replica.errors.report_error("opening an import", status.error());
-      result = {WriteResult::Outcome::kIndeterminate, 0, "the marker of the import could not be stored"};
+      replica.errors.report_error("storing a lease", status.error());
+      result = {WriteResult::Outcome::kIndeterminate, 0, "the lease or its marker could not be stored"};
     }
   }
   reply.set_value(std::move(result));
@@ -53,17 +63,17 @@ void FullStoreGate::update_state() {
   if (!is_closed_) spdlog::info("the store has space again: accepting writes");
 }
 
-Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
-                                           TimePoint deadline, TaskGroup& tasks) {
+Promise<WriteResult> prepare_lease_change(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
+                                          TimePoint deadline, TaskGroup& tasks) {
   if (transaction.size() != 1 || transaction.front().type != Mutation::Type::kChangeLease) return reply;
   auto request = decode_valid_value<LeaseRequest>(transaction.front().value);
-  if (request.action != LeaseRequest::Action::kBegin || request.lease.state != Lease::State::kImporting) {
-    return reply;
+  if (request.action != LeaseRequest::Action::kBegin && request.action != LeaseRequest::Action::kRenew) return reply;
+  if (begins_import(request)) {
+    request.lease.max_held_pack = kRevocableImport;
+    transaction.front().value = encode_value(request);
   }
-  request.lease.max_held_pack = kRevocableImport;
-  transaction.front().value = encode_value(request);
   Promise<WriteResult> logged;
-  tasks.spawn(reply_after_open_marker(replica, logged.get_future(), std::move(reply), deadline));
+  tasks.spawn(reply_when_lease_is_stored(replica, request, logged.get_future(), std::move(reply), deadline));
   return logged;
 }
 

@@ -28,10 +28,10 @@ class FullStoreGate {
   bool is_closed_ = false;
 };
 
-// If `transaction` begins an import, makes that revocable on a full store: see storage/metadata/import_markers.h.
-// Returns the promise for the sequencer. A task in `tasks` passes its value to `reply` once the marker is stored.
-// The outcome is indeterminate if the marker is not stored by `deadline`.
-Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
-                                           TimePoint deadline, TaskGroup& tasks);
+// Returns the promise for the sequencer. If `transaction` begins or renews a lease, a task in `tasks` passes its value
+// to `reply` once the store has the record, and the outcome is indeterminate if that takes until `deadline`. A new
+// import also becomes revocable on a full store: see storage/metadata/import_markers.h.
+Promise<WriteResult> prepare_lease_change(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
+                                          TimePoint deadline, TaskGroup& tasks);
 
 }  // namespace fstore

@@ -109,7 +109,12 @@ Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {
 
 void Primary::commit_segment(const Segment& segment) {
   last_commit_time_ = get_current_time();
+  const std::shared_ptr<const Leases> old_leases = replica_.engine.get_leases();
   FSTORE_CHECK(apply_segment(replica_, segment));
+  if (const std::shared_ptr<const Leases> leases = replica_.engine.get_leases(); leases != old_leases) {
+    feedback_->ending_leases.add_committed_ends(*old_leases, *leases, segment.get_end_position(),
+                                                replica_.engine.get_stored_position());
+  }
   sequencer_.reply_to_committed_writes();
 }
 

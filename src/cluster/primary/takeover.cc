@@ -22,7 +22,7 @@ Status separate_from_original(Root& root, std::string_view location, Position po
       {original_id, position, *first_position, root.origins.empty() ? 1 : root.origins.back().first_term});
   root.duplicate_id = root.get_public_id(location);
   root.log_nodes = {};
-  root.generation = {root.generation.serial + 1};
+  if (root.generation.is_open()) root.generation = {root.generation.serial + 1};
   spdlog::warn(
       "this prefix is a duplicate of database {:016x} in {:?}, and continues as database {:016x} at position {}",
       original_id, root.location, root.duplicate_id, *first_position);

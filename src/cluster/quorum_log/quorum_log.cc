@@ -3,6 +3,7 @@
 #include "cluster/quorum_log/generation_recovery.h"
 #include "cluster/quorum_log/switching_appender.h"
 #include "quorum/client/generation_probe.h"
+#include "storage/metadata/root_check.h"
 
 namespace fstore {
 namespace {
@@ -48,8 +49,11 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
 Task<Status> QuorumLog::check_takeover() {
   const std::string location = replica_.store.get_location();
   if (co_await check_recoverable(links_, replica_.roots.get_newest_root(), location)) co_return Status();
-  // The primary may have replaced the generation since this node last read the root.
-  FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
+  // The primary may have replaced the generation since this node last read the root, or before a rollback.
+  const Result<StoredRoot> stored = co_await replica_.roots.read_root();
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await check_root(replica_.store, stored->root, {&replica_.roots, 0, /*is_reader=*/true}));
   const Status status = co_await check_recoverable(links_, replica_.roots.get_newest_root(), location);
   if (status) co_return status;
   co_return make_error(ErrorCode::kUnavailable,

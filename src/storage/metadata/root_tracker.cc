@@ -38,6 +38,7 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
                                     (!current->retains_checkpoint(id) || !known.retains_checkpoint(id) ||
                                      current->get_checkpoint_name(id) == known.get_checkpoint_name(id));
   if (current->database_id == known.database_id && current->version >= known.version && has_known_checkpoint &&
+      current->generation.serial >= known.generation.serial &&
       (has_same_primary || (current->term > known.term && current->version > known.version))) {
     return {};
   }
@@ -77,13 +78,18 @@ bool has_changed_settings(const Root& current, const Root& update, const Root& b
   return has_all;
 }
 
-// True if `update` and `current` have each changed the log nodes or the generation relative to `base`. Such a change
-// is derived from the previous values of both.
-bool has_conflicting_log_change(const Root& current, const Root& update, const Root& base) {
-  const auto is_changed = [&](const Root& root) {
+// True if `current` has changed more than the settings of `base`, or if it and `update` have each changed the log nodes
+// or the generation. Such a change is derived from the previous values of both.
+bool has_conflict(const Root& current, const Root& update, const Root& base) {
+  const auto has_log_change = [&](const Root& root) {
     return root.log_nodes != base.log_nodes || root.generation != base.generation;
   };
-  return is_changed(update) && is_changed(current);
+  return !is_equal_apart_from_settings(current, base) || (has_log_change(update) && has_log_change(current));
+}
+
+tl::unexpected<Error> make_conflict_error(const Root& current) {
+  return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}", current.primary_address,
+                    current.term);
 }
 
 }  // namespace
@@ -234,6 +240,9 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   const ErrorReporter::PendingUpload upload(errors_, kRootKey, encode_object(root).size());
   const Root base = expected.root;
   const Root update = root;
+  // The store would accept the outdated ETag if it had rolled the root back, and the update would hide that.
+  if (const MutexLock lock(mutex_); last_stored_ && last_stored_->root.version > base.version) expected = *last_stored_;
+  if (has_conflict(expected.root, update, base)) co_return make_conflict_error(expected.root);
   for (Backoff backoff;; co_await backoff.sleep()) {
     root.version = expected.root.version + 1;
     merge_settings(root, update, base, expected.root);
@@ -270,11 +279,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       record_rare_branch("root update confirmed by reading it back");
       co_return actual;
     }
-    if (!is_equal_apart_from_settings(actual->root, expected.root) ||
-        has_conflicting_log_change(actual->root, update, base)) {
-      co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
-                           actual->root.primary_address, actual->root.term);
-    }
+    if (has_conflict(actual->root, update, base)) co_return make_conflict_error(actual->root);
     record_rare_branch("root update repeated after the format was raised");
     expected = std::move(*actual);
   }

@@ -1,5 +1,7 @@
 #include "storage/object_store/listing.h"
 
+#include <algorithm>
+
 namespace fstore {
 
 Task<Status> visit_pages(ObjectStore& store, ListRequest request, absl::FunctionRef<bool(ObjectListing)> visit) {
@@ -14,6 +16,7 @@ Task<Status> visit_pages(ObjectStore& store, ListRequest request, absl::Function
 
 Task<Status> visit_objects(ObjectStore& store, ListRequest request, absl::FunctionRef<bool(ObjectSummary)> visit) {
   const auto visit_page = [&](ObjectListing page) {
+    std::ranges::sort(page.objects, {}, &ObjectSummary::key);
     return std::ranges::all_of(page.objects, [&](ObjectSummary& object) { return visit(std::move(object)); });
   };
   co_return co_await visit_pages(store, std::move(request), visit_page);

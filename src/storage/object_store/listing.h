@@ -11,7 +11,7 @@ namespace fstore {
 // Passes each page to `visit`, until that returns false. It is for callers that limit or resume a listing.
 Task<Status> visit_pages(ObjectStore& store, ListRequest request, absl::FunctionRef<bool(ObjectListing)> visit);
 
-// Passes each object to `visit`, until that returns false.
+// Passes each object to `visit` in key order, until that returns false.
 Task<Status> visit_objects(ObjectStore& store, ListRequest request, absl::FunctionRef<bool(ObjectSummary)> visit);
 
 Task<Result<std::vector<ObjectSummary>>> list_objects(ObjectStore& store, ListRequest request);

@@ -237,6 +237,18 @@ TEST_F(SharedCacheTest, ClonedCacheDirectoryGetsAnIdOfItsOwn) {
   EXPECT_EQ(get_status(2).placement->get_own_id(), id);
 }
 
+TEST_F(SharedCacheTest, CloneThatChoosesItsIdAfterTheMemberListNoticesTheConflict) {
+  create_database(2);
+  start_followers(1, 1);
+  wait_for_fills();
+  get_node(2).get_disk()->replace_files(get_node(1).get_disk()->get_files());
+  inject_fault(2, kGet, "checkpoints/", StoreFault::kHoldRequest);
+  start_followers(2, 2);
+  ASSERT_TRUE(run_until([&] { return get_status(2).placement->get_members().size() == 1; }));
+  remove_faults(2);
+  EXPECT_TRUE(run_until([&] { return get_status(1).placement->get_members().size() == 2; }));
+}
+
 TEST_F(SharedCacheTest, FollowersFillWithoutAPrimary) {
   create_database(2);
   get_node(0).crash();

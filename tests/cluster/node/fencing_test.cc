@@ -239,5 +239,25 @@ TEST_F(FencingTest, AcknowledgedWritesSurviveLossOfAllNodes) {
   EXPECT_THAT(scan_table(2, "t"), ElementsAre("a", "checkpointed", "b", "logged"));
 }
 
+TEST_F(FencingTest, NodesStartAfterALostSealAndAnUnpublishedManifest) {
+  start_cluster();
+  put_row("first", "1");
+  wait_for_checkpoint();
+  get_node(0).crash();
+  inject_fault(1, StoreOperation::kPut, "packs/", StoreFault::kHoldRequest);
+  wait_for_takeover(1);
+  for (size_t index = 0; index < 3; ++index) put_row(make_key(index), "2");
+  inject_fault(1, StoreOperation::kPut, kRootKey, StoreFault::kFailRequest);
+  ASSERT_TRUE(run_until([&] {
+    get_store(1).release_held_requests();
+    return !list_keys("checkpoints/0000000002/").empty();
+  }));
+  put_row("last", "3");
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
+  get_bucket().delete_object(list_keys(kFirstTermLog).back());
+  restart_node(2);
+  EXPECT_EQ(read_row(2, make_key(2)), "\"2\"");
+}
+
 }  // namespace
 }  // namespace fstore::simulation

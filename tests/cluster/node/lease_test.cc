@@ -222,7 +222,7 @@ TEST_F(LeaseTest, ImportBeginRepliesWithinWriteTimeoutIfMarkerPutStalls) {
   run_for(2 * options_.node.primary.write_timeout);
   remove_faults(0);
   const Response response = wait_for_reply(reply);
-  EXPECT_THAT(response.value.text, HasSubstr("the marker of the import could not be stored"));
+  EXPECT_THAT(response.value.text, HasSubstr("its marker could not be stored"));
   EXPECT_LE(response.reply_time - response.arrival_time, options_.node.primary.write_timeout);
 }
 

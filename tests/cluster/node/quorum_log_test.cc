@@ -85,6 +85,9 @@ class QuorumLogTest : public ClusterFixture {
   void fail_store() {
     for (SimulatedNode& node : get_cluster().get_nodes()) node.get_store().add_fault_rule({});
   }
+  void apply_late_root_update(const Root& root) {
+    ASSERT_TRUE(get_bucket().put_object({std::string(kRootKey), share_bytes(encode_object(root))}));
+  }
 
   size_t row_count_ = 0;
 };
@@ -301,6 +304,75 @@ TEST_F(QuorumLogTest, CheckpointWaitsForItsSegments) {
   EXPECT_EQ(read_stored_root().checkpoint.point.position, position);
   remove_faults(0);
   wait_for_checkpoint();
+}
+
+TEST_F(QuorumLogTest, CheckpointDoesNotContinueARootFromBeforeTheLastSwitch) {
+  write_rows(5);
+  wait_for_checkpoint();
+  const Root old_root = read_stored_root();
+  inject_fault(0, kPut, "checkpoints/", kHoldRequest);
+  write_rows(5);
+  get_log_node(0).lose_power();
+  write_rows(1);
+  ASSERT_TRUE(wait_for_members(2));
+  write_rows(5);
+  ASSERT_GT(get_store(0).get_held_request_count(), 0);
+  apply_late_root_update(old_root);
+  get_store(0).clear_fault_rules();
+  inject_fault(0, kGet, kRootKey, kFailRequest);
+  get_store(0).release_held_requests();
+  run_for(500ms);
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
+  remove_faults(0);
+  get_cluster().start_all_nodes();
+  write_rows(1);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, CandidateRestoresTheBackupOfARootThatNamesADeletedGeneration) {
+  write_rows(5);
+  wait_for_checkpoint();
+  const Root old_root = read_stored_root();
+  inject_fault(0, kPut, "checkpoints/", kFailRequest);
+  for (const size_t index : {1, 2}) {
+    get_cluster().isolate_node(index);
+    inject_fault(index, kGet, kRootKey, kFailRequest);
+  }
+  get_log_node(0).lose_power();
+  write_rows(1);
+  ASSERT_TRUE(wait_for_members(2));
+  write_rows(300);
+  get_node(0).crash();
+  apply_late_root_update(old_root);
+  for (const size_t index : {1, 2}) {
+    get_cluster().reconnect_node(index);
+    remove_faults(index);
+  }
+  wait_for_takeover(1);
+  expect_all_rows(2);
+}
+
+TEST_F(QuorumLogTest, LeaseIsBegunAndRenewedOnlyOnceTheStoreHasThat) {
+  const Response begun = run_command(0, {"EXPORT.BEGIN", "LEASE", "600000"});
+  EXPECT_GE(get_engine(0).get_stored_position(), begun.get_position().value());
+  const CommandLine renewal{"EXPORT.RENEW", std::to_string(begun.value.elements.at(1).integer)};
+  get_node(1).crash();
+  get_bucket().set_capacity(1);
+  EXPECT_EQ(run_command(0, renewal).get_error_code(), "INDETERMINATE");
+  EXPECT_EQ(run_command(0, {"EXPORT.BEGIN"}).get_error_code(), "INDETERMINATE");
+  get_bucket().set_capacity(SIZE_MAX);
+  EXPECT_EQ(run_command(0, renewal).get_error_code(), "");
+}
+
+TEST_F(QuorumLogTest, ImportThatIsAbortedOnTheLogNodesFreesAFullStore) {
+  const Response begun = run_command(0, {"IMPORT.BEGIN", "LEASE", "600000"});
+  const auto import = static_cast<LeaseId>(begun.value.elements.at(1).integer);
+  const std::string pack_key = get_pack_key(get_first_import_pack(import));
+  ASSERT_TRUE(get_bucket().put_object({pack_key, share_bytes(std::string(kMiB, 'x'))}));
+  wait_for_checkpoint();
+  get_bucket().set_capacity(kMiB / 2);
+  commit_write({"IMPORT.ABORT", std::to_string(import)});
+  EXPECT_TRUE(run_until([&] { return list_keys(pack_key).empty(); }, 5 * kRetention));
 }
 
 }  // namespace
