@@ -28,7 +28,12 @@ class WriteClient::WriteChannel final : public Channel {
     const size_t reply_count = owner_.context_.protocol->append_write(get_output(), write.operations, generate_value);
     owner_.context_.events.push_event(history::WriteRequest{write.result.write_id, connection_id_, write.operations});
     pending_writes_.push_back({std::move(write), reply_count, BootClock::now()});
-    flush_output();
+    if (!std::exchange(needs_flush_, true)) owner_.unflushed_channels_.push_back(this);
+  }
+
+  void flush_writes() {
+    needs_flush_ = false;
+    if (is_open()) flush_output();
   }
 
   void check_timeout(TimePoint now) {
@@ -86,6 +91,7 @@ class WriteClient::WriteChannel final : public Channel {
 
   WriteClient& owner_;
   uint64_t connection_id_ = 0;
+  bool needs_flush_ = false;
   std::deque<PendingWrite> pending_writes_;
 };
 
@@ -240,6 +246,8 @@ void WriteClient::maintain_channels(TimePoint now) {
 }
 
 std::vector<CompletedWrite> WriteClient::poll_writes(TimePoint deadline) {
+  for (WriteChannel* channel : unflushed_channels_) channel->flush_writes();
+  unflushed_channels_.clear();
   if (const TimePoint now = BootClock::now(); now >= maintenance_time_) maintain_channels(now);
   poller_.poll_channels(std::min(deadline, maintenance_time_));
   pending_count_ -= completed_writes_.size();

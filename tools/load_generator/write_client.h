@@ -28,7 +28,8 @@ class WriteClient {
   // Reads `row` from a node that serves reads, and then replaces the returned value with ROW.CAS. If the read fails,
   // the write completes with Outcome::kNotSent.
   void send_compare_and_set(history::Row row, TimePoint intended_time);
-  // Waits for I/O until `deadline`, and returns the writes that have completed.
+  // Sends the new writes, with one system call per connection. Waits for I/O until `deadline`, and returns the writes
+  // that have completed.
   std::vector<CompletedWrite> poll_writes(TimePoint deadline);
 
   // Includes completed writes that poll_writes() has not returned yet.
@@ -52,6 +53,7 @@ class WriteClient {
   Poller poller_;
   std::vector<std::vector<std::unique_ptr<WriteChannel>>> channels_;  // Indexed by node.
   std::vector<std::unique_ptr<ReadChannel>> read_channels_;
+  std::vector<WriteChannel*> unflushed_channels_;
   std::vector<CompletedWrite> completed_writes_;
 
   uint32_t primary_node_ = 0;

@@ -12,6 +12,8 @@ using history::Traffic;
 
 constexpr uint64_t kWriterRandomStream = 2;
 constexpr size_t kTransactionRowCount = 4;
+// A writer that has fallen behind sends several writes per system call, but must still receive.
+constexpr size_t kMaxWritesPerPoll = 1024;
 
 class Writer {
  public:
@@ -37,20 +39,26 @@ class Writer {
     ArrivalProcess burst_writes(options_.write_rate * options_.burst_write_factor,
                                 schedule.measurement_start_time + options_.burst_delay, random_);
     for (uint32_t index = 0; index < options_.cas_client_count; ++index) update_contended_row();
+    const auto get_next_process = [&]() -> ArrivalProcess& {
+      return *std::ranges::min({&shop_writes, &schema_changes, &burst_writes}, {}, &ArrivalProcess::get_next_time);
+    };
     while (true) {
-      ArrivalProcess& next = *std::ranges::min({&shop_writes, &schema_changes, &burst_writes}, {},
-                                               [](const ArrivalProcess* process) { return process->get_next_time(); });
-      TimePoint deadline = next.get_next_time();
-      if (deadline >= schedule.end_time.load()) {
-        if (client_.get_pending_count() == 0) return;
-        deadline = kNoDeadline;
-      } else if (deadline <= BootClock::now()) {
+      const TimePoint end_time = schedule.end_time.load();
+      const TimePoint due_time = std::min(BootClock::now(), end_time);
+      for (size_t count = 0; count < kMaxWritesPerPoll && get_next_process().get_next_time() < due_time; ++count) {
+        ArrivalProcess& next = get_next_process();
+        const TimePoint intended_time = next.get_next_time();
         next.take_arrival(random_);
         if (&next == &schema_changes) {
-          send_schema_change(deadline);
+          send_schema_change(intended_time);
         } else {
-          send_row_write(&next == &burst_writes ? Traffic::kBurst : Traffic::kShop, deadline);
+          send_row_write(&next == &burst_writes ? Traffic::kBurst : Traffic::kShop, intended_time);
         }
+      }
+      TimePoint deadline = get_next_process().get_next_time();
+      if (deadline >= end_time) {
+        if (client_.get_pending_count() == 0) return;
+        deadline = kNoDeadline;
       }
       for (const CompletedWrite& write : client_.poll_writes(deadline)) handle_result(write);
     }
