@@ -144,6 +144,16 @@ def test_batches_that_only_log_nodes_have(cluster):
     assert read_feed(late_reader, cursor, position) == expected
 
 
+def test_isolated_node_ends_a_long_wait(cluster):
+    primary = cluster.start_primary(create_history="24h")
+    cursor = primary.connect().write("TABLE.CREATE", "orders")
+    reader = cluster.start_follower().connect()
+    reader.send("LOG.READ", cursor, "WAIT", 3_600_000)
+    cluster.store.pause()
+    primary.pause()
+    assert reader.receive() == [cursor, []]
+
+
 @pytest.mark.store_commits
 def test_lost_segment_is_never_skipped(cluster):
     primary = cluster.start_primary(create_history="24h")

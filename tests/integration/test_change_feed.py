@@ -4,7 +4,8 @@ import pytest
 
 from harness.client import WAIT, Client
 from harness.feed import list_changes, read_feed, replay_records
-from harness.transfer import read_tables, run_successfully, write_shuffled_file
+from harness.router import start_router
+from harness.transfer import SHORT_RETENTION, read_tables, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
 
 
@@ -166,6 +167,42 @@ def test_cursor_before_the_history_is_expired(cluster):
     wait_until(lambda: not isinstance(client.call("LOG.READ", 0), list), "the record has left the memory")
     assert f"starts at position {position}" in client.expect_error("EXPIRED", "LOG.READ", 0).text
     assert client.call("LOG.READ", position, "WAIT", 0) == [position, []]
+
+
+def test_purged_rows_are_not_returned(cluster):
+    primary = cluster.start_primary(create_history="24h", **SHORT_RETENTION)
+    client = primary.connect()
+    client.call("LOG.READ", 0, "WAIT", 0)
+    client.write("TABLE.CREATE", "erased:a", "dropped:a", "other:a")
+    client.call_transaction(*(["ROW.PUT", table, "key", "secret"] for table in ("erased:a", "dropped:a", "other:a")))
+    position = client.call_transaction(["ROW.DEL", "erased:a", "key"], ["TABLE.DROP", "dropped:a"])[0]
+    assert len(read_feed(client, 0, position)) == 3
+    run_successfully(cluster, "purge", prefix="erased:")
+    later_position = client.write("ROW.PUT", "erased:a", "key", "new")
+
+    wait_until(lambda: not isinstance(client.call("LOG.READ", 0), list), "the node has read the purge")
+    for reader in (client, cluster.start_follower().connect()):
+        assert len(read_feed(reader, 0, position, "PREFIX", "other:")) == 2
+        assert len(read_feed(reader, position, later_position)) == 1
+        for prefix in ("", "erased:", "dropped:"):
+            assert "purge" in reader.expect_error("EXPIRED", "LOG.READ", 0, "PREFIX", prefix).text
+
+
+def test_router_forwards_the_feed(cluster):
+    cluster.start_primary(create_history="24h")
+    followers = [cluster.start_follower() for _ in range(2)]
+    router = start_router(cluster)
+    client, waiting_client = router.connect(), router.connect()
+    expected = write_every_kind(client, "shop:")
+    assert read_feed(client, 0, expected[-1][0], "LIMIT", 2) == expected
+    client.expect_error("ERR", "LOG.READ", 0, "LIMIT", 0)
+    client.expect_error("BEHIND", "LOG.READ", 1 << 52, "WAIT", 0)
+
+    waiting_client.send("LOG.READ", expected[-1][0], "PREFIX", "new", *WAIT)
+    for follower in followers:
+        follower.kill()
+    position = client.write("TABLE.CREATE", "new")
+    assert waiting_client.receive() == [position, [[position, [[b"create", b"new", None, None]]]]]
 
 
 def test_copy_continues_only_the_copied_position(cluster):

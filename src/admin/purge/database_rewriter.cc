@@ -48,6 +48,7 @@ class DatabaseRewriter {
     FSTORE_CO_RETURN_IF_ERROR(position);
     FSTORE_CO_RETURN_IF_ERROR(co_await retry([&] { return load_catalog(*position); }));
     summary_.first_checkpoint = catalog_.checkpoint;
+    if (options_.table_prefix) summary_.table_prefixes = {*options_.table_prefix};
     FSTORE_CO_RETURN_IF_ERROR(co_await merge_tables());
     // Every live page now has only rows that existed at the first checkpoint or later, so it may be moved as it is.
     FSTORE_CO_RETURN_IF_ERROR(co_await rewrite_packs());

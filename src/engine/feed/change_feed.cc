@@ -12,8 +12,10 @@ constexpr size_t kMemoryDivisor = 32;
 constexpr size_t kMinBufferBytes = 4 * kMiB;
 constexpr size_t kMaxBufferBytes = 64 * kMiB;
 constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kPurgeCheckTimeout = 3s;
 constexpr Duration kTailIdleTimeout = 1min;
 constexpr Duration kStateIdleTimeout = 11min;
+constexpr const char* kHistoryErrorReason = "the history could not be read";
 
 size_t get_buffer_bytes(const ChangeFeedOptions& options) {
   return std::clamp(options.memory_limit_bytes / kMemoryDivisor, kMinBufferBytes, kMaxBufferBytes);
@@ -35,7 +37,8 @@ ChangeFeed::ChangeFeed(Executor& executor, ObjectStore& store, RootTracker& root
       engine_(engine),
       max_tail_bytes_(get_buffer_bytes(options)),
       max_expired_chunk_age_(options.min_retention / 2),
-      history_(store, roots, engine, get_buffer_bytes(options)) {}
+      history_(store, roots, engine, get_buffer_bytes(options)),
+      purges_(store) {}
 
 void ChangeFeed::start() {
   executor_.post([this] {
@@ -65,7 +68,9 @@ Future<FeedBatch> ChangeFeed::read_changes(FeedRequest request) {
 }
 
 Task<> ChangeFeed::answer_request(FeedRequest request, Promise<FeedBatch> promise) {
-  promise.set_value(co_await collect_batch(request));
+  FeedBatch batch = co_await collect_batch(request);
+  if (!batch.changes.empty()) co_await refuse_purged_changes(request, batch);
+  promise.set_value(std::move(batch));
 }
 
 Task<FeedBatch> ChangeFeed::collect_batch(const FeedRequest& request) {
@@ -139,7 +144,18 @@ Task<> ChangeFeed::select_from_history(const FeedRequest& request, TimePoint dea
   }
   const Status status = co_await history_.select_changes(request, tail_->get_start_position(), deadline, batch);
   if (status || batch.next_cursor < get_history_start()) co_return;
-  refuse_request(batch, Refusal::kUnavailable, "the history could not be read", status.error().message);
+  refuse_request(batch, Refusal::kUnavailable, kHistoryErrorReason, status.error().message);
+}
+
+Task<> ChangeFeed::refuse_purged_changes(const FeedRequest& request, FeedBatch& batch) {
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  const Result<std::optional<Position>> purge =
+      co_await purges_.find_purge(batch, *snapshot, get_current_time() + kPurgeCheckTimeout);
+  if (!purge) co_return refuse_request(batch, Refusal::kUnavailable, kHistoryErrorReason, purge.error().message);
+  if (const std::optional<Position>& position = *purge) {
+    refuse_request(batch, Refusal::kExpired,
+                   fmt::format("a purge at position {} has erased changes after cursor {}", *position, request.cursor));
+  }
 }
 
 Position ChangeFeed::get_history_start() const {

@@ -10,6 +10,7 @@
 
 #include "engine/feed/feed_waiters.h"
 #include "engine/feed/history_streams.h"
+#include "engine/feed/purge_check.h"
 
 namespace fstore {
 
@@ -37,6 +38,7 @@ class ChangeFeed {
   // Sets a refusal if the node has not reached the cursor by the request's deadline, or has skipped it.
   Task<> wait_for_cursor(const FeedRequest& request, FeedBatch& batch);
   Task<> select_from_history(const FeedRequest& request, TimePoint deadline, FeedBatch& batch);
+  Task<> refuse_purged_changes(const FeedRequest& request, FeedBatch& batch);
   [[nodiscard]] Position get_history_start() const;
 
   // Starts an empty tail at the applied position.
@@ -57,6 +59,7 @@ class ChangeFeed {
   Signal request_started_;
   FeedWaiters waiters_;
   HistoryStreams history_;
+  PurgeCheck purges_;
   TaskGroup requests_;
   TaskGroup tasks_;
 };

@@ -5,8 +5,8 @@
 namespace fstore::router {
 namespace {
 
-// More than any node sends.
-constexpr size_t kMaxBufferedReplyBytes = 128 * kMiB;
+// More than any node sends. The largest reply is one transaction in the change feed, with a table name in each change.
+constexpr size_t kMaxBufferedReplyBytes = kGiB;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 

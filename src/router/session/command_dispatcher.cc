@@ -7,6 +7,7 @@
 #include "server/auth/password_hash.h"
 #include "server/auth/users_file.h"
 #include "server/session/authorization.h"
+#include "server/session/log_read_parser.h"
 #include "server/session/snapshot_name.h"
 
 namespace fstore::router {
@@ -37,6 +38,7 @@ bool CommandDispatcher::try_start_request(const Request& request, size_t followi
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
   if (is_diagnostic_command(command, request.arguments)) return try_start_diagnostic_command(request);
   if (command.id == CommandId::kLogWait) return try_start_log_wait(request);
+  if (command.id == CommandId::kLogRead) return try_start_log_read(request);
   return try_execute_locally(request);
 }
 
@@ -127,6 +129,27 @@ bool CommandDispatcher::try_start_log_wait(const Request& request) {
   pipeline_.update_memory(*wait);
   reads_.forward_request(*wait);
   return true;
+}
+
+bool CommandDispatcher::try_start_log_read(const Request& request) {
+  RoutedRequest* read = try_add_request(RequestType::kLogRead, request.read.arrival_time);
+  if (read == nullptr) return false;
+  client::append_command(read->bytes, request.arguments);
+  // The node reports invalid arguments.
+  const std::string prefix = parse_log_read_command(request.arguments).value_or(LogReadRequest()).prefix;
+  read->affinity.hash = hash_name(prefix);
+  add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, get_tenant_rule(), read->tenants);
+  pipeline_.update_memory(*read);
+  reads_.forward_request(*read);
+  return true;
+}
+
+void CommandDispatcher::deliver_log_read_reply(const RoutedRequest& request) {
+  if (const std::optional<Position> cursor = find_position(request.reply)) {
+    if (!snapshot_.is_in_snapshot()) session_.position = std::max(session_.position, *cursor);
+    session_.context.delivered_positions.record_position(request.tenants, *cursor);
+  }
+  pipeline_.append_output(request.reply);
 }
 
 bool CommandDispatcher::try_start_login(const Request& request) {
@@ -332,6 +355,9 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
       break;
     case RequestType::kValidation:
       pipeline_.append_output(transaction_->finish_validation(request));
+      break;
+    case RequestType::kLogRead:
+      deliver_log_read_reply(request);
       break;
     case RequestType::kDiagnostic:
     case RequestType::kLogWait:

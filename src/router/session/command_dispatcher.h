@@ -60,6 +60,8 @@ class CommandDispatcher {
   bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
   bool try_start_log_wait(const Request& request);
+  bool try_start_log_read(const Request& request);
+  void deliver_log_read_reply(const RoutedRequest& request);
   bool try_start_login(const Request& request);
   // Requires an empty pipeline.
   void verify_login(const std::optional<std::string>& user, std::string_view password, TimePoint arrival_time);

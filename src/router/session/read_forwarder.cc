@@ -72,7 +72,10 @@ void ReadForwarder::forward_request(RoutedRequest& request, size_t following_cou
   }
   if (following_count >= kMaxSpreadRequestCount) unspread_end_sequence_ = request.sequence + 1;
   Backend* node = upstreams_.empty() ? nullptr : &upstreams_.back()->get_node();
-  if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
+  if (request.type == RequestType::kLogRead) {
+    // A consumer stays on the node that has read the log ahead for it.
+    node = context_.balancer.find_alternative(request.affinity, 0);
+  } else if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
     node = context_.balancer.choose_node(request.affinity, now);
   }
   node = avoid_login_refusal(request, node);

@@ -24,6 +24,7 @@ enum class RequestType : uint8_t {
   kBarrier,  // A read of the router, which passes the first-read barrier for a verbatim one.
   kDiagnostic,
   kLogWait,
+  kLogRead,
   kValidation,  // Queues commands of an open transaction on a node and discards them, to get their replies.
 };
 

@@ -13,6 +13,8 @@ constexpr auto kKindNames =
 constexpr size_t kReplyHeaderBytes = 64;
 // A long wait consists of several requests to the feed, so it soon ends after its client has gone or lost its rights.
 constexpr Duration kMaxWaitStep = 1s;
+// A node with an older proof of freshness may be cut off. It ends long waits, so that consumers can move to another.
+constexpr Duration kMaxWaitingStaleness = 2s;
 
 // Returns the prefixes of the tables that start with `prefix` and are `readable`, in byte order.
 std::vector<std::string> intersect_prefixes(const PrefixSet& readable, std::string_view prefix) {
@@ -51,7 +53,7 @@ class LogRead {
           {cursor, prefixes_, request_.limit, std::min(wait_deadline, get_current_time() + kMaxWaitStep)});
       const TimePoint now = get_current_time();
       if (batch.next_cursor != cursor || batch.is_at_end) progress_time_ = now;
-      const bool is_final = is_final_batch(batch, now >= wait_deadline, now);
+      const bool is_final = is_final_batch(batch, now >= wait_deadline || is_node_stale(now), now);
       if (is_final && !batch.refusal && !co_await encode_reply(batch)) {
         co_return session_.reader.refuse_read(Refusal::kUnavailable, kMemoryTimeoutReason);
       }
@@ -113,6 +115,12 @@ class LogRead {
     const TenantId tenant = get_tenant(prefix);
     worker_.tenants.get_registry().record_usage(tenant, limit, worker_.tenants.get_settings(tenant), amount,
                                                 get_current_time());
+  }
+
+  [[nodiscard]] bool is_node_stale(TimePoint now) const {
+    const ReadSection section(worker_.reads.reader);
+    const Snapshot* snapshot = worker_.reads.engine.get_readable_snapshot();
+    return snapshot != nullptr && snapshot->freshness.acknowledged.time < now - kMaxWaitingStaleness;
   }
 
   [[nodiscard]] bool is_final_batch(const FeedBatch& batch, bool has_wait_ended, TimePoint now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,9 +18,11 @@ struct PurgeDeadline {
   // A Unix time on the store's clock. The deadline follows after the current window and its widest gap between kept
   // checkpoints.
   uint64_t start_time_ms = 0;
+  // The purge covers the dropped tables, and the tables whose names start with one of these.
+  std::vector<std::string> table_prefixes;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.first_checkpoint, self.clean_checkpoint_id, self.start_time_ms);
+    archive(self.first_checkpoint, self.clean_checkpoint_id, self.start_time_ms, self.table_prefixes);
   }
 };
 

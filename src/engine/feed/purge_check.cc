@@ -1,0 +1,61 @@
+#include "engine/feed/purge_check.h"
+
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// A table that has another name or is gone by now may have been dropped, or have had the prefix, at the purge.
+bool may_be_purged(const Change& change, const PurgeDeadline& purge, const TableNames& current_names) {
+  if (change.position > purge.first_checkpoint.point.position) return false;
+  const std::string_view name = change.table->get_name();
+  return std::ranges::any_of(purge.table_prefixes,
+                             [&](const std::string& prefix) { return name.starts_with(prefix); }) ||
+         current_names.find_table(name) != change.table->get_table();
+}
+
+}  // namespace
+
+Task<Result<std::optional<Position>>> PurgeCheck::find_purge(const FeedBatch& batch, const Snapshot& snapshot,
+                                                             TimePoint deadline) {
+  // A purge waits until each node has adopted a checkpoint that includes it.
+  if (batch.changes.front().source->position > snapshot.checkpoint.point.position) {
+    co_return std::nullopt;
+  }
+  const TimePoint min_read_time = get_current_time() - kMaxAge;
+  // It starts early, so that a consumer that catches up does not wait for it.
+  if (read_time_ < min_read_time + kMaxAge / 2 && read_task_.get_task_count() == 0) read_task_.spawn(read_purges());
+  while (read_time_ < min_read_time) {
+    if (get_current_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "object '{}' was not read in time", kPurgeDeadlinesKey);
+    }
+    if (read_task_.get_task_count() == 0) read_task_.spawn(read_purges());
+    if (read_task_.get_task_count() > 0) co_await read_finished_.wait(deadline);
+    if (read_task_.get_task_count() == 0) FSTORE_CO_RETURN_IF_ERROR(read_status_);
+  }
+  std::optional<Position> position;
+  for (const PurgeDeadline& purge : purges_.entries) {
+    const Position purge_position = purge.first_checkpoint.point.position;
+    if (batch.changes.front().source->position > purge_position) continue;
+    const auto is_erased = [&](const SelectedChange& change) {
+      return may_be_purged(*change.source, purge, snapshot.names);
+    };
+    if (std::ranges::any_of(batch.changes, is_erased)) position = std::max(position.value_or(0), purge_position);
+  }
+  co_return position;
+}
+
+Task<> PurgeCheck::read_purges() {
+  const TimePoint start_time = get_current_time();
+  Result<PurgeDeadlines> purges =
+      co_await read_object<PurgeDeadlines>(store_, {std::string(kPurgeDeadlinesKey), {}, Priority::kRead});
+  // An object that was found before is not deleted, so a false "not found" reveals nothing.
+  if (has_error_code(purges, ErrorCode::kNotFound)) purges = purges_;
+  read_status_ = purges.map([&](const PurgeDeadlines& stored) {
+    purges_ = stored;
+    read_time_ = start_time;
+  });
+  read_finished_.notify_all();
+}
+
+}  // namespace fstore
