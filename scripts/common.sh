@@ -56,17 +56,17 @@ install_packages() {
   "${apt_get[@]}" -o DPkg::Lock::Timeout=300 install -y --no-install-recommends "${missing[@]}" >&2
 }
 
-# install_conda_tool PROGRAM PACKAGE: puts PROGRAM, which Debian 12 lacks, on PATH, from conda-forge's PACKAGE.
+# install_conda_tool PROGRAM PACKAGE...: puts PROGRAM, which Debian 12 lacks, on PATH, from conda-forge's packages.
 # Without a conda client it returns 1, so that the caller skips a step; in CI, where nothing may be skipped, it exits.
 install_conda_tool() {
-  local program=$1 package=$2 client
+  local program=$1 client
   command -v "$program" >/dev/null && return 0
   for client in micromamba mamba conda; do
     command -v "$client" >/dev/null || continue
-    print_step "Installing $package into .tools/"
+    print_step "Installing ${*:2} into .tools/"
     rm -rf ".tools/$program"
     "$client" create --quiet --yes --prefix "$PWD/.tools/$program" --override-channels --channel conda-forge \
-      "$package" >&2 || exit_with_error "$client could not install $package"
+      "${@:2}" >&2 || exit_with_error "$client could not install ${*:2}"
     mkdir -p .tools/bin
     ln -sf "../$program/bin/$program" .tools/bin/
     return 0
@@ -99,6 +99,9 @@ install_client_tools() {
   command -v npm >/dev/null || install_packages node
   unpack_debian_tool prometheus /usr/bin/promtool
   unpack_debian_tool haproxy /usr/sbin/haproxy
+  install_conda_tool valkey-server valkey-server=9.1.0 || true
+  # Debian's Django has no Redis backend. The tests find this environment's Python beside django-admin.
+  install_conda_tool django-admin python=3.12 django=6.0.3 flask-caching=2.3.1 flask-session=0.8.0 redis-py=7.4.0 || true
 }
 
 # configure_preset PRESET [CMAKE_ARGUMENT...]

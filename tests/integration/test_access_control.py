@@ -41,6 +41,14 @@ WRITES = [
     ["TABLE.RENAME", TABLE, "shop1:new"],
     ["TABLE.RENAME", OWN, TABLE],
 ]
+STRING_COMMANDS = [
+    *([name] for name in ("DBSIZE", "FLUSHDB")),
+    *([name, 0] for name in ("GET", "MGET", "EXISTS", "STRLEN", "TYPE", "SCAN", "KEYS")),
+    *([name, "key"] for name in ("GETDEL", "DEL", "UNLINK", "INCR", "DECR")),
+    *([name, "key", 1] for name in ("SET", "SETNX", "GETSET", "MSET", "INCRBY", "DECRBY")),
+    ["STRING.CALL", 1, 0, "GET", "key"],
+    ["STRING.CALL", 1, 0, "SET", "key", 1],
+]
 PRIVILEGED_COMMANDS = [
     ["PROMOTE"],
     ["PURGE", "CACHE", 0],
@@ -84,11 +92,19 @@ def port(request, shared):
 
 
 def test_every_command_has_a_refusal_test(shared, port):
-    tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS}
+    tested_names = {command[0].upper() for command in READS + WRITES + STRING_COMMANDS + PRIVILEGED_COMMANDS}
     tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LINK", "LOG.WAIT"}
     tested_names |= {"LOG.READ"}  # In test_change_feed.py.
     tested_names |= {"SENTINEL", "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"}  # In test_topology.py.
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names
+
+
+def test_string_commands_need_a_right_to_their_table(shared, port):
+    client = shared.connect(port, "shop1")
+    for command in STRING_COMMANDS:
+        assert "'redis:" in client.expect_error("NOPERM", *command).text
+        replies = client.call_pipelined([["MULTI"], command, ["EXEC"]])
+        assert list(map(get_error_code, replies)) == [None, "NOPERM", "EXECABORT"]
 
 
 def test_any_user_may_wait_for_the_store(shared, port):
@@ -99,8 +115,9 @@ def test_any_user_may_wait_for_the_store(shared, port):
 def test_every_command_requires_authentication(shared, port):
     client = shared.connect(port)
     for name, arity, *_ in shared.connect(port, "admin").call("COMMAND"):
-        if name not in (b"auth", b"quit"):
+        if name not in (b"auth", b"quit", b"string.call"):
             client.expect_error("NOAUTH", name, *["1"] * (abs(arity) - 1))
+    client.expect_error("NOAUTH", "STRING.CALL", 0, 0, "GET", "key")
     client.expect_error("NOAUTH", "HELLO", 3)
     assert client.call("QUIT") == "OK"
 

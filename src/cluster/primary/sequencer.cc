@@ -151,10 +151,10 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     }
     const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
     if (resolved != nullptr && resolved->copied_bytes > write.size.copied_bytes) {
-      // It needs more of the overlay and of the log. The margin bounds the repetitions if the values keep growing.
-      const size_t added_bytes = resolved->copied_bytes + resolved->copied_bytes / 8 - write.size.copied_bytes;
-      write.size.copied_bytes += added_bytes;
-      write.size.overlay_bytes += added_bytes;
+      const size_t copied_bytes = resolved->copied_bytes;
+      overlay.reset();
+      *turn = {};
+      FSTORE_CO_RETURN_IF_ERROR(co_await reserve_copied_bytes(write, copied_bytes));
       continue;
     }
     const std::optional<WriteCredits::Demand> unmet_demand =
@@ -226,6 +226,21 @@ Task<Status> Sequencer::fetch_condition_pages(const Client& client, ConditionRea
   if (status) co_return status;
   replica_.errors.report_error("reading the row of a condition", status.error());
   co_return make_refusal("the row of a condition could not be read from the store");
+}
+
+// Only a validation finds how large the old values are. The next one then takes more of the overlay and of the log.
+Task<Status> Sequencer::reserve_copied_bytes(Write& write, size_t byte_count) const {
+  byte_count += byte_count / 8;  // This bounds the repetitions if the values keep growing.
+  write.size.overlay_bytes += byte_count - std::exchange(write.size.copied_bytes, byte_count);
+  write.copy_memory = std::make_unique<MemoryReservation>(replica_.client_memory.get_condition_pool());
+  const size_t memory_bytes = 2 * byte_count;  // The result, and the reply that is encoded from it.
+  const MemoryOwner owner{write.client};
+  const TimePoint deadline = write.request.deadline;
+  if (write.copy_memory->try_grow(memory_bytes, owner) ||
+      co_await write.copy_memory->wait_to_grow(memory_bytes, owner, deadline, deadline)) {
+    co_return Status();
+  }
+  co_return make_refusal(kMemoryTimeoutReason);
 }
 
 // It may also resume earlier.

@@ -140,7 +140,10 @@ bool ClientSession::start_next_request() {
   const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
   if (parsed.outcome == Outcome::kRequest) {
     const size_t following_count = bytes.size() / parsed.byte_count - 1;
-    const Request request(context.arguments, arrival_time);
+    Request request(context.arguments, arrival_time);
+    if (request.call_database)
+      request = {
+          {ErrorCode::kInvalidArgument, "STRING.CALL applies to one node, and this is a router"}, false, arrival_time};
     needs_turn_ = !context.buffers.can_grow(*this) && !is_small_write(request, parsed.byte_count);
     is_next_request_held_ = !needs_turn_ && !dispatcher_.try_start_request(request, following_count);
     parser_.release_memory();

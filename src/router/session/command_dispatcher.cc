@@ -3,6 +3,7 @@
 #include "router/session/read_encoding.h"
 #include "router/session/request_tenants.h"
 #include "router/session/router_info.h"
+#include "router/session/string_calls.h"
 #include "runtime/client/resp.h"
 #include "server/auth/password_hash.h"
 #include "server/auth/users_file.h"
@@ -33,6 +34,7 @@ bool CommandDispatcher::try_start_request(const Request& request, size_t followi
     pipeline_.add_local_reply(kNoAuthReply);
     return true;
   }
+  if (command.is_string_command() && snapshot_.is_in_snapshot()) return try_execute_locally(request);
   if (request.is_valid_read()) return try_start_read(request, following_count);
   if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
@@ -68,8 +70,8 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   const ReadOptions& options = request.read.options;
   const bool is_pinned = type == RequestType::kPinnedRead;
   const bool can_wait = options.max_staleness || options.is_latest || options.has_barrier;
-  const bool is_verbatim = (is_pinned && !can_wait) || (request.read.type == ReadRequest::Type::kMultiGet &&
-                                                        !has_room_for_options(request.arguments));
+  const bool is_verbatim = (is_pinned && !can_wait) ||
+                           (request.command->id == CommandId::kRowMultiGet && !has_room_for_options(request.arguments));
   if (is_verbatim && !is_pinned && !std::exchange(prerequisite_error_, std::nullopt) &&
       reads_.requires_barrier(options)) {
     if (pipeline_.is_empty()) pass_barrier(request.read);
@@ -78,8 +80,13 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   RoutedRequest* read = try_add_request(type, request.read.arrival_time);
   if (read == nullptr) return false;
   read->is_verbatim = is_verbatim;
-  store_read(request.arguments, request.read, session_.context.affinities, *read);
-  add_read_tenants(request.read, get_tenant_rule(), read->tenants);
+  if (request.is_string_command()) {
+    read->call_database = client_.database;
+    store_string_read(request.arguments, request.read, user_, session_.context.affinities, *read);
+  } else {
+    store_read(request.arguments, request.read, session_.context.affinities, *read);
+    add_read_tenants(request.read, get_tenant_rule(), read->tenants);
+  }
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
   is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
   pipeline_.update_memory(*read);
@@ -114,7 +121,8 @@ bool CommandDispatcher::try_start_write(const Request& request) {
   if (const std::unique_ptr<OpenTransaction> transaction = std::move(transaction_)) {
     transaction->fill_commit(*write);
   } else {
-    client::append_command(write->bytes, request.arguments);
+    append_write(*request.command, request.arguments, client_.database, write->bytes);
+    if (request.is_string_command()) write->call_database = client_.database;
     add_write_tenants(*request.command, request.arguments, get_tenant_rule(), write->tenants);
   }
   pipeline_.update_memory(*write);
@@ -214,10 +222,10 @@ Task<> CommandDispatcher::complete_diagnostic_command(RoutedRequest& request, Ta
 
 bool CommandDispatcher::try_continue_transaction(const Request& request) {
   const Command* command = request.command;
-  const bool is_write = command != nullptr && command->group == CommandGroup::kWrite;
+  const bool is_write = command != nullptr && command->can_be_queued();
   const Status size = is_write ? transaction_->check_size(*command, request.arguments) : Status();
   if (is_write && size && !snapshot_.is_in_snapshot()) {
-    transaction_->add_command(*command, request.arguments, get_tenant_rule());
+    transaction_->add_command(*command, request.arguments, client_.database, get_tenant_rule());
     return true;
   }
   const bool is_exec = command != nullptr && command->id == CommandId::kExec;
@@ -270,8 +278,8 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
     const Status status = execute_connection_command(command, request.arguments, client_, reply);
     if (!status) reject_request(status.error().message);
     if (command.id == CommandId::kClient) publish_names();
-  } else if (command.group == CommandGroup::kWrite) {
-    reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
+  } else if (command.group == CommandGroup::kWrite || command.is_string_command()) {
+    reject_request(describe_snapshot_conflict(command));
   } else if (command.id == CommandId::kMulti) {
     transaction_ = std::make_unique<OpenTransaction>();
     writer.write_status("OK");

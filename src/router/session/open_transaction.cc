@@ -1,6 +1,7 @@
 #include "router/session/open_transaction.h"
 
 #include "router/session/request_tenants.h"
+#include "router/session/string_calls.h"
 #include "runtime/client/resp.h"
 #include "server/session/transaction_builder.h"
 
@@ -8,9 +9,9 @@ namespace fstore::router {
 namespace {
 
 constexpr std::string_view kMultiCommand = "*1\r\n$5\r\nMULTI\r\n";
-// The command's name and RESP headers per valid operation. ROW.INCRBY with MIN and MAX has the most: 21 bytes, and up
-// to 13 for each of its 7 arguments.
-constexpr size_t kMaxFramingBytes = 112;
+// The command's name and RESP headers per valid operation. SET with all options has the most: 47 bytes with those of
+// STRING.CALL, and up to 13 for each of its 6 arguments.
+constexpr size_t kMaxFramingBytes = 128;
 constexpr size_t kMaxEncodedBytes = kMaxTransactionBytes + (kMaxMutationCount * kMaxFramingBytes);
 
 size_t count_argument_bytes(Arguments arguments) {
@@ -32,12 +33,14 @@ Status OpenTransaction::check_size(const Command& command, Arguments arguments) 
   return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
 }
 
-void OpenTransaction::add_command(const Command& command, Arguments arguments, const TenantRule& tenant_rule) {
+void OpenTransaction::add_command(const Command& command, Arguments arguments, uint8_t database,
+                                  const TenantRule& tenant_rule) {
   add_write_tenants(command, arguments, tenant_rule, tenants_);
   argument_bytes_ += count_argument_bytes(arguments);
   mutation_count_ += TransactionBuilder::count_mutations(command, arguments);
   ++command_count_;
-  client::append_command(bytes_, arguments);
+  if (command.is_string_command()) call_database_ = database;
+  append_write(command, arguments, database, bytes_);
 }
 
 void OpenTransaction::abort() {
@@ -70,6 +73,7 @@ std::string OpenTransaction::finish_validation(const RoutedRequest& request) {
 void OpenTransaction::fill_commit(RoutedRequest& request) {
   request.bytes.swap(bytes_);
   request.tenants = tenants_;
+  request.call_database = call_database_;
   client::append_command(request.bytes, {"EXEC"});
   request.reply_count = command_count_ + 2;
   request.acknowledged_count = answered_count_ + 1;

@@ -16,7 +16,7 @@ class OpenTransaction {
 
   // Fails beyond the limits of a transaction.
   [[nodiscard]] Status check_size(const Command& command, Arguments arguments) const;
-  void add_command(const Command& command, Arguments arguments, const TenantRule& tenant_rule);
+  void add_command(const Command& command, Arguments arguments, uint8_t database, const TenantRule& tenant_rule);
   // Requires that all commands have been answered.
   void abort();
 
@@ -35,6 +35,7 @@ class OpenTransaction {
  private:
   std::string bytes_;  // Starts with MULTI.
   TenantSet tenants_;
+  std::optional<uint8_t> call_database_;
   size_t answered_bytes_;
   size_t argument_bytes_ = 0;
   size_t mutation_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "router/session/string_calls.h"
 #include "runtime/client/resp.h"
 #include "server/session/commands.h"
 
@@ -18,7 +19,7 @@ constexpr size_t kArgumentFramingBytes = 5;  // Without the digits of the length
 
 LatencyClass get_latency_class(const ReadRequest& read) {
   if (read.type == ReadRequest::Type::kGet) return LatencyClass::kGet;
-  const bool is_small = read.type == ReadRequest::Type::kMultiGet ? read.rows.size() / 2 <= kDefaultRowLimit
+  const bool is_small = read.type == ReadRequest::Type::kMultiGet ? read.get_row_count() <= kDefaultRowLimit
                         : read.type == ReadRequest::Type::kScan   ? read.limit <= kDefaultRowLimit
                                                                   : false;
   return is_small ? LatencyClass::kSmall : LatencyClass::kLarge;
@@ -74,8 +75,21 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   for (const std::string_view argument : options) client::append_argument(request.bytes, argument);
 }
 
+void store_string_read(Arguments arguments, const ReadRequest& read, std::string_view user,
+                       AffinityClassifier& affinities, RoutedRequest& request) {
+  request.options = read.options;
+  request.latency_class = get_latency_class(read);
+  request.affinity = affinities.classify_read(user);
+  // Another node would have to search for the cursor.
+  if (read.scan_result == ReadRequest::ScanResult::kMatchingKeys) request.affinity.is_hot = false;
+  request.argument_count = static_cast<uint32_t>(arguments.size());
+  for (const std::string_view argument : arguments) client::append_argument(request.bytes, argument);
+}
+
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
-  if (request.is_verbatim) {
+  if (request.call_database)
+    append_call_header(request.argument_count, *request.call_database, options.wait_timeout, output);
+  if (request.is_verbatim || request.call_database) {
     output += request.bytes;
     return;
   }
@@ -110,7 +124,8 @@ SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_tim
       .page_source = std::has_single_bit(request.tried_nodes) || request.tried_nodes == 0 ? "node" : "several-nodes",
       .command = command.name};
   if (command.name.starts_with("ROW.")) entry.table = arguments[table_index];
-  if (command.name.ends_with("GET")) entry.key = arguments[table_index + 1].substr(0, SlowRead::kMaxKeyBytes);
+  if (command.name.ends_with("GET"))
+    entry.key = arguments[command.is_string_command() ? 1 : table_index + 1].substr(0, SlowRead::kMaxKeyBytes);
   return entry;
 }
 

@@ -10,6 +10,9 @@ namespace fstore::router {
 bool has_room_for_options(Arguments arguments);
 // Copies what routing needs of `read`, which was parsed from `arguments`. The caller has set `request.is_verbatim`.
 void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request);
+// The same for a string command of `user`, whose table only the nodes know.
+void store_string_read(Arguments arguments, const ReadRequest& read, std::string_view user,
+                       AffinityClassifier& affinities, RoutedRequest& request);
 // Appends the command with `options` instead of the client's, unless it is verbatim. `options.after` is set.
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output);
 // For a read that is answered `now`. The previous reply of its connection was delivered at `previous_time`.

@@ -5,6 +5,7 @@
 
 #include "router/session/read_encoding.h"
 #include "router/session/reply_freshness.h"
+#include "router/session/string_calls.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore::router {
@@ -244,6 +245,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     node.backlog_time = context_.get_time();
   }
   request->position = find_position(reply);
+  if (request->call_database) reply = unwrap_call_reply(reply, context_.options.routing.tenant_rule, request->tenants);
   if (request->position) {
     node.position = std::max(node.position, *request->position);
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;

@@ -28,6 +28,7 @@ void add_write_tenants(const Command& command, Arguments arguments, const Tenant
     case CommandId::kTableTruncate:
       for (const std::string_view table : arguments.subspan(1)) tenants.add_tenant(rule.get_tenant_name(table));
       return;
+    case CommandId::kString:  // Only its reply names the table.
     case CommandId::kLeaseBegin:
     case CommandId::kLeaseRenew:
     case CommandId::kLeaseEnd:

@@ -39,6 +39,7 @@ struct RequestFields {
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
   size_t memory_bytes = 0;
   TenantSet tenants;
+  std::optional<uint8_t> call_database;     // Present if it has a string command; see string_calls.h.
   uint64_t end_offset = 0;                  // Of a sent write, in the output of its upstream.
   TimePoint outage_deadline = kNoDeadline;  // Of a write that has found no primary that accepts it.
 

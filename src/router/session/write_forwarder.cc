@@ -1,5 +1,6 @@
 #include "router/session/write_forwarder.h"
 
+#include "router/session/string_calls.h"
 #include "runtime/base/coverage.h"
 #include "runtime/client/resp.h"
 
@@ -99,8 +100,16 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
   --sent_count_;
   reply = skip_lines(reply, attempt.reply_count - request.reply_count);  // That to CLIENT TERM.
-  session_.pipeline.hold_reply(request, skip_lines(reply, request.acknowledged_count));
   const std::string_view result = skip_lines(reply, request.reply_count - 1);
+  reply = skip_lines(reply, request.acknowledged_count);
+  if (request.call_database) {
+    const std::string_view queued_replies = reply.substr(0, reply.size() - result.size());
+    session_.pipeline.hold_reply(
+        request, std::string(queued_replies)
+                     .append(unwrap_call_reply(result, context_.options.routing.tenant_rule, request.tenants)));
+  } else {
+    session_.pipeline.hold_reply(request, reply);
+  }
   request.position = find_position(result);
   Backend& node = upstream.get_node();
   node.position = std::max(node.position, request.position.value_or(0));

@@ -35,13 +35,17 @@ enum class Right : uint8_t { kMonitor, kReplicate, kPromote, kImport, kExport, k
 inline constexpr std::array<std::string_view, 6> kRightNames = {"monitor", "replicate", "promote",
                                                                 "import",  "export",    "purge"};
 
+// The tables that hold the keys of the string commands, by the number that SELECT takes.
+using StringTables = std::array<std::string, 16>;
+
 // What a user may do. The default is nothing.
 class Permissions {
  public:
   // What every client of a node without users may do.
   static const Permissions& get_unrestricted();
 
-  // `text` is read=PREFIX*, write=PREFIX* or one of kRightNames. A prefix may contain %XX escapes.
+  // `text` is read=PREFIX*, write=PREFIX*, strings=NAME or one of kRightNames. A prefix or a name may contain %XX
+  // escapes.
   Status add_right(std::string_view text);
 
   [[nodiscard]] bool can_read(std::string_view table) const { return readable_tables_.contains_name(table); }
@@ -49,13 +53,19 @@ class Permissions {
   [[nodiscard]] bool has_right(Right right) const { return rights_[static_cast<size_t>(right)]; }
   [[nodiscard]] const PrefixSet& get_readable_tables() const { return readable_tables_; }
 
+  // NAME:0, NAME:1 and so on. They are never freed, so a request can refer to them while its user changes.
+  [[nodiscard]] const StringTables& get_string_tables() const;
+
   bool operator==(const Permissions&) const = default;
 
  private:
+  Status set_string_tables(std::string_view text);
+
   // Includes the writable ones, since ROW.CAS and TABLE.RENAME would reveal their rows anyway.
   PrefixSet readable_tables_;
   PrefixSet writable_tables_;
   std::bitset<kRightNames.size()> rights_;
+  const StringTables* string_tables_ = nullptr;  // Null for the default.
 };
 
 }  // namespace fstore

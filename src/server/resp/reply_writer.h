@@ -42,10 +42,6 @@ class ReplyWriter {
   void write_nil() { output_.append(protocol_ == Protocol::kResp3 ? std::string_view("_\r\n") : "$-1\r\n"); }
   void write_element(std::optional<std::string_view> element) { element ? write_string(*element) : write_nil(); }
   void write_array_header(size_t element_count) { output_.append(Line('*', element_count).get_text()); }
-  // For an array whose elements were written first, starting at `offset`.
-  void insert_array_header(size_t offset, size_t element_count) {
-    output_.insert(offset, Line('*', element_count).get_text());
-  }
   void write_map_header(size_t entry_count) {
     if (protocol_ == Protocol::kResp2) return write_array_header(2 * entry_count);
     output_.append(Line('%', entry_count).get_text());

@@ -85,6 +85,9 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kTableRename:
     case kTableTruncate:
       return check_writable(arguments.subspan(1), permissions);
+    case kString:  // It depends on the table; see the other overload.
+    case kStringCall:
+      break;
     case kPromote:
       return check_right(command, Right::kPromote, permissions);
     case kPurge:
@@ -127,6 +130,12 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
       return {};
   }
   return make_error(ErrorCode::kPermissionDenied, "{} is not permitted", command.name);
+}
+
+Status check_permissions(const Request& request, const Permissions& permissions) {
+  if (!request.is_string_command()) return check_permissions(*request.command, request.arguments, permissions);
+  const auto check_table = request.command->group == CommandGroup::kRead ? check_readable : check_writable;
+  return check_table({&request.read.table, 1}, permissions);
 }
 
 std::string remove_restricted_info(std::string_view text) {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "server/auth/permissions.h"
-#include "server/session/commands.h"
+#include "server/session/request.h"
 
 namespace fstore {
 
@@ -13,6 +13,8 @@ bool is_allowed_before_login(CommandId command);
 // Fails with kPermissionDenied. The outcome depends on the request alone, never on which tables exist. `command`
 // accepts the number of `arguments`.
 Status check_permissions(const Command& command, Arguments arguments, const Permissions& permissions);
+// For a request that has a command.
+Status check_permissions(const Request& request, const Permissions& permissions);
 
 // Keeps the lines of an INFO reply that a user without Right::kMonitor may see.
 std::string remove_restricted_info(std::string_view text);

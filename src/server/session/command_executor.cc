@@ -47,8 +47,10 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   const Command& command = *request.command;
   if (subscriber_ && command.id != CommandId::kQuit && command.id != CommandId::kAuth)
     return execute_subscriber_command(request);
-  if (command.group == CommandGroup::kWrite || command.group == CommandGroup::kTransaction)
+  if (command.group == CommandGroup::kWrite || command.group == CommandGroup::kTransaction ||
+      (writer_.is_in_transaction() && command.can_be_queued())) {
     return execute_write(request);
+  }
   if (writer_.is_in_transaction() && command.id != CommandId::kQuit) {
     reject_request(fmt::format("{} is not allowed inside MULTI; only writes are", command.name));
     return Wait::kNone;
@@ -125,7 +127,7 @@ MemoryOwner CommandExecutor::get_memory_owner(std::string_view table) const {
 bool CommandExecutor::authorize_request(const Request& request) {
   if (worker_.context.options.authenticator == nullptr) return true;
   if (login_.is_authenticated()) {
-    const Status status = check_permissions(*request.command, request.arguments, login_.get_permissions());
+    const Status status = check_permissions(request, login_.get_permissions());
     if (status) return true;
     reject_request(status.error().message, "NOPERM");
   } else {
@@ -155,6 +157,7 @@ bool CommandExecutor::try_rebind(const Login& login, Protocol protocol) {
   }
   client_.protocol = protocol;
   client_.write_term = kAnyTerm;
+  client_.database = 0;
   // Each version of a user has its own permissions.
   if (&login.get_permissions() == &login_.get_permissions()) return true;
   login_ = login;
@@ -179,15 +182,19 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
     reject_request("SNAPSHOT.BEGIN cannot be nested; send SNAPSHOT.END first");
     return Wait::kNone;
   }
+  if (request.is_string_command() && reader_.get_session().is_in_snapshot()) {
+    reject_request(describe_snapshot_conflict(*request.command));
+    return Wait::kNone;
+  }
   if (const auto error = check_snapshot_name(read, client_, reader_.get_session().get_pinned_position())) {
     reject_request(error->reason, error->code);
     return Wait::kNone;
   }
   read.visible_prefixes = login_.get_permissions().get_readable_tables().get_prefixes();
   const bool is_answered = pending_read_ != nullptr
-                               ? reader_.try_read(pending_read_->pending, pending_read_->elements,
+                               ? reader_.try_read(request, *pending_read_,
                                                   get_memory_owner(pending_read_->pending.get_context().tenant), now)
-                               : reader_.try_read(read, lookup, now);
+                               : reader_.try_read(request, lookup, now);
   if (!is_answered) return Wait::kRead;
   worker_.counters.fast_read_durations.record_event(reader_.get_session().get_latency_start_time(read),
                                                     worker_.executor);
@@ -200,9 +207,9 @@ Wait CommandExecutor::execute_write(const Request& request) {
     if (command.id == CommandId::kExec) writer_.authorize_transaction(login_.get_permissions());
     reject_if_failed(writer_.execute_transaction_command(command, request.read.arrival_time, get_reply_writer()));
   } else if (reader_.get_session().is_in_snapshot()) {
-    reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
+    reject_request(describe_snapshot_conflict(command));
   } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner(request.get_table()))) {
-    reject_if_failed(writer_.execute_write(command, request.arguments, request.read.arrival_time, get_reply_writer()));
+    reject_if_failed(writer_.execute_write(request, get_reply_writer()));
   } else {
     return Wait::kWriteMemory;
   }

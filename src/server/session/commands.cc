@@ -5,7 +5,9 @@
 #include <array>
 #include <charconv>
 
+#include "server/auth/permissions.h"
 #include "server/resp/reply_writer.h"
+#include "server/session/string_arguments.h"
 
 namespace fstore {
 namespace {
@@ -19,6 +21,10 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ROW.SCAN", kRowScan, kRead, -2, "Returns the rows of a key range in order."},
     {"ROW.MGET", kRowMultiGet, kRead, -4, "Returns the values of several rows at one position."},
     {"ROW.PUT", kRowPut, kWrite, -4, "Inserts or replaces rows."},
+    {"GET", kString, kRead, 2, "Returns the value of a key.", StringCommand::kGet},
+    {"SET", kString, kWrite, -3, "Sets the value of a key.", StringCommand::kSet},
+    {"STRING.CALL", kStringCall, kWrite, -4,
+     "Executes a string command, and returns its position too; used by routers."},
     {"ROW.DEL", kRowDelete, kWrite, -3, "Deletes rows."},
     {"ROW.CAS", kRowCompareAndSet, kWrite, -5, "Writes or deletes a row if a condition holds."},
     {"ROW.INCRBY", kRowIncrement, kWrite, -4, "Adds to the integer in a row, within optional bounds."},
@@ -26,6 +32,24 @@ constexpr auto kCommands = std::to_array<Command>({
     {"MULTI", kMulti, kTransaction, 1, "Starts a transaction."},
     {"EXEC", kExec, kTransaction, 1, "Commits the queued writes atomically."},
     {"DISCARD", kDiscard, kTransaction, 1, "Discards the queued writes."},
+    {"MGET", kString, kRead, -2, "Returns the values of several keys.", StringCommand::kMultiGet},
+    {"EXISTS", kString, kRead, -2, "Counts the given keys that exist.", StringCommand::kExists},
+    {"STRLEN", kString, kRead, 2, "Returns the length of a value.", StringCommand::kLength},
+    {"TYPE", kString, kRead, 2, "Returns string, or none for a missing key.", StringCommand::kType},
+    {"SCAN", kString, kRead, -2, "Iterates over the keys.", StringCommand::kScan},
+    {"KEYS", kString, kRead, 2, "Returns the keys that match a pattern.", StringCommand::kKeys},
+    {"DBSIZE", kString, kRead, 1, "Counts the keys.", StringCommand::kDatabaseSize},
+    {"SETNX", kString, kWrite, 3, "Sets a key unless it exists.", StringCommand::kSetIfAbsent},
+    {"GETSET", kString, kWrite, 3, "Sets a key, and returns its old value.", StringCommand::kGetAndSet},
+    {"MSET", kString, kWrite, -3, "Sets several keys atomically.", StringCommand::kMultiSet},
+    {"GETDEL", kString, kWrite, 2, "Deletes a key, and returns its value.", StringCommand::kGetAndDelete},
+    {"DEL", kString, kWrite, -2, "Deletes keys.", StringCommand::kDelete},
+    {"UNLINK", kString, kWrite, -2, "Deletes keys.", StringCommand::kDelete},
+    {"INCR", kString, kWrite, 2, "Adds 1 to an integer.", StringCommand::kIncrement},
+    {"INCRBY", kString, kWrite, 3, "Adds to an integer.", StringCommand::kIncrement},
+    {"DECR", kString, kWrite, 2, "Subtracts 1 from an integer.", StringCommand::kDecrement},
+    {"DECRBY", kString, kWrite, 3, "Subtracts from an integer.", StringCommand::kDecrement},
+    {"FLUSHDB", kString, kWrite, -1, "Deletes all keys of the selected database.", StringCommand::kFlush},
     {"TABLE.CREATE", kTableCreate, kWrite, -2, "Creates tables."},
     {"TABLE.DROP", kTableDrop, kWrite, -2, "Drops tables."},
     {"TABLE.RENAME", kTableRename, kWrite, 3, "Renames a table."},
@@ -44,7 +68,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ECHO", kEcho, kConnection, 2, "Returns its argument."},
     {"HELLO", kHello, kConnection, -1, "Selects the protocol version."},
     {"AUTH", kAuth, kConnection, -2, "Authenticates the connection."},
-    {"SELECT", kSelect, kConnection, 2, "Accepts database 0, the only one."},
+    {"SELECT", kSelect, kConnection, 2, "Selects the database of the string commands."},
     {"CLIENT", kClient, kConnection, -2, "Gets or sets attributes of the connection."},
     {"COMMAND", kCommand, kConnection, -1, "Describes commands."},
     {"CONFIG", kConfig, kConnection, -2, "Returns the parameters that Redis tools query."},
@@ -79,6 +103,10 @@ const Command* find_command(std::string_view name) {
   return nullptr;
 }
 
+std::string describe_snapshot_conflict(const Command& command) {
+  return fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name);
+}
+
 std::string format_missing_table_error(Position position, std::string_view table) {
   return fmt::format("NOTABLE position={} table {} does not exist", position, quote_text(table));
 }
@@ -102,6 +130,14 @@ Status validate_table_name(std::string_view name) {
 Status validate_key(std::string_view key) {
   if (key.size() > kMaxKeyBytes) return make_size_error("key", key.size(), kMaxKeyBytes);
   return {};
+}
+
+Result<uint8_t> parse_database_index(std::string_view text) {
+  const Result<int64_t> index = parse_integer_argument(text);
+  FSTORE_RETURN_IF_ERROR(index);
+  if (*index < 0 || *index >= int64_t{std::tuple_size_v<StringTables>})
+    return make_error(ErrorCode::kInvalidArgument, "DB index is out of range");
+  return static_cast<uint8_t>(*index);
 }
 
 Result<uint64_t> parse_unsigned_integer(std::string_view subject, std::string_view text) {

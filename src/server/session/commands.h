@@ -57,10 +57,37 @@ enum class CommandId : uint8_t {
   kSentinel,
   kSubscribe,
   kUnsubscribe,
+  kString,  // See StringCommand.
+  kStringCall,
 };
 
+// Redis's commands on the keys of one table. Aliases share a value.
+enum class StringCommand : uint8_t {
+  kNone,
+  kGet,
+  kMultiGet,
+  kExists,
+  kLength,
+  kType,
+  kScan,
+  kKeys,
+  kDatabaseSize,
+  kSet,
+  kSetIfAbsent,
+  kGetAndSet,
+  kMultiSet,
+  kGetAndDelete,
+  kDelete,
+  kIncrement,
+  kDecrement,
+  kFlush,
+};
+
+// Of STRING.CALL, before those of its string command.
+inline constexpr size_t kCallArgumentCount = 3;
+
 enum class CommandGroup : uint8_t {
-  kRead,         // Replies with a position, a checkpoint id and a result.
+  kRead,         // Replies with a position, a checkpoint id and a result, unless it is a string command.
   kWrite,        // Adds mutations to a transaction.
   kTransaction,  // MULTI, EXEC and DISCARD.
   kConnection,   // Depends on nothing but the connection.
@@ -73,7 +100,13 @@ struct Command {
   CommandGroup group;
   int arity;  // As in Redis: the argument count including the name, negated if it is a minimum.
   std::string_view summary;
+  StringCommand string_command = StringCommand::kNone;
 
+  [[nodiscard]] bool is_string_command() const { return id == CommandId::kString; }
+  // Whether MULTI accepts it.
+  [[nodiscard]] bool can_be_queued() const {
+    return group == CommandGroup::kWrite || (is_string_command() && string_command < StringCommand::kScan);
+  }
   [[nodiscard]] bool accepts_argument_count(size_t count) const {
     return arity < 0 ? count >= static_cast<size_t>(-arity) : count == static_cast<size_t>(arity);
   }
@@ -90,6 +123,8 @@ inline bool is_keyword(std::string_view text, std::string_view keyword) {
   });
 }
 
+// For a write or a string command.
+std::string describe_snapshot_conflict(const Command& command);
 std::string format_missing_table_error(Position position, std::string_view table);
 
 // Messages of these errors, and of all others about arguments, lack the ERR code.
@@ -97,6 +132,7 @@ tl::unexpected<Error> make_arity_error(std::string_view command_name);
 tl::unexpected<Error> make_size_error(std::string_view subject, size_t byte_count, size_t limit);
 Status validate_table_name(std::string_view name);
 Status validate_key(std::string_view key);
+Result<uint8_t> parse_database_index(std::string_view text);
 Result<uint64_t> parse_unsigned_integer(std::string_view subject, std::string_view text);
 
 }  // namespace fstore

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "server/auth/permissions.h"
+
 namespace fstore {
 namespace {
 
@@ -102,7 +104,7 @@ Status execute_client(Arguments arguments, ClientState& client, ReplyWriter writ
 
 std::string get_lower_case_name(const Command& command) { return absl::AsciiStrToLower(std::string(command.name)); }
 
-// The format of Redis 5: name, arity, flags, and three key indexes, which are 0 because no argument is a Redis key.
+// The format of Redis 5: name, arity, flags, and three key indexes, which are 0 because only Redis Cluster needs them.
 void write_command_info(const Command* command, ReplyWriter writer) {
   if (command == nullptr) return writer.write_nil();
   writer.write_array_header(6);
@@ -148,7 +150,7 @@ Status execute_command_query(Arguments arguments, ReplyWriter writer) {
   return {};
 }
 
-// redis-benchmark queries these two parameters. A node keeps neither a local dump nor a local log.
+// redis-benchmark and redis-cli query these parameters. A node keeps neither a local dump nor a local log.
 Status execute_config(Arguments arguments, ReplyWriter writer) {
   if (arguments.size() < 3 || !is_keyword(arguments[1], "GET")) return make_subcommand_error(arguments);
   std::vector<std::string_view> entries;
@@ -157,6 +159,8 @@ Status execute_config(Arguments arguments, ReplyWriter writer) {
   };
   if (is_requested("SAVE")) entries.insert(entries.end(), {"save", ""});
   if (is_requested("APPENDONLY")) entries.insert(entries.end(), {"appendonly", "no"});
+  const std::string database_count = std::to_string(std::tuple_size_v<StringTables>);
+  if (is_requested("DATABASES")) entries.insert(entries.end(), {"databases", database_count});
   writer.write_map_header(entries.size() / 2);
   for (const std::string_view text : entries) writer.write_string(text);
   return {};
@@ -189,9 +193,10 @@ Status execute_connection_command(const Command& command, Arguments arguments, C
     case CommandId::kConfig:
       return execute_config(arguments, writer);
     case CommandId::kSelect:
-      if (arguments[1] != "0") return make_error(ErrorCode::kInvalidArgument, "DB index is out of range");
-      writer.write_status("OK");
-      return {};
+      return parse_database_index(arguments[1]).map([&](uint8_t database) {
+        client.database = database;
+        writer.write_status("OK");
+      });
     default:  // PING and ECHO.
       if (arguments.size() > 2) return make_arity_error(command.name);
       if (arguments.back().size() > kLargeArgumentBytes) output.reserve(output.size() + arguments.back().size() + kKiB);

@@ -16,6 +16,7 @@ struct ClientState {
   ClientId id = 0;
   Protocol protocol = Protocol::kResp2;
   ClientLibrary library = ClientLibrary::kNone;  // Set by CLIENT SETINFO.
+  uint8_t database = 0;                          // Set by SELECT.
   std::string name;
   Term write_term = kAnyTerm;  // Set by CLIENT TERM.
 };

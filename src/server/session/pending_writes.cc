@@ -13,58 +13,19 @@ constexpr size_t kMaxWriteCount = 8192;
 constexpr size_t kMaxWriteBytes = 16 * kMiB;
 // These are not reserved in advance.
 constexpr size_t kMaxFollowingReplyBytes = 256 * kKiB;
-
-std::string describe_failure(const WriteResult& result) {
-  switch (result.outcome) {
-    case Outcome::kNoTable:
-      return format_missing_table_error(result.position, result.detail);
-    case Outcome::kTableExists:
-      return fmt::format("EXISTS position={} table {} exists already", result.position, quote_text(result.detail));
-    case Outcome::kLeaseConflict:
-      return fmt::format("CONFLICT position={} {}", result.position, result.detail);
-    case Outcome::kConflict:
-      return fmt::format("CONFLICT position={} the condition on row {} of table {} does not hold", result.position,
-                         quote_text(result.key), quote_text(result.detail));
-    case Outcome::kOutOfBounds:
-      return fmt::format("CONFLICT position={} the incremented value of row {} of table {} is out of bounds",
-                         result.position, quote_text(result.key), quote_text(result.detail));
-    case Outcome::kNotInteger:
-      return fmt::format("ERR position={} the value of row {} of table {} is not an integer or out of range",
-                         result.position, quote_text(result.key), quote_text(result.detail));
-    case Outcome::kTooLarge:
-      return fmt::format("ERR position={} the values that the transaction reads exceed the limit of {} bytes",
-                         result.position, kMaxCopiedValueBytes);
-    case Outcome::kReadOnly:
-      return fmt::format("READONLY primary={} this node is not the primary",
-                         result.detail.empty() ? "unknown" : result.detail);
-    case Outcome::kLoading:
-      return "LOADING " + (result.detail.empty() ? "the node is recovering" : result.detail);
-    case Outcome::kUnavailable:
-      return "UNAVAILABLE " + result.detail;
-    default:
-      return "INDETERMINATE " + result.detail;
-  }
-}
-
-void write_command_results(const WriteResult& result, size_t command_count, ReplyWriter writer) {
-  auto increment = result.incremented_values.begin();
-  for (size_t index = 0; index < command_count; ++index) {
-    const bool is_increment = increment != result.incremented_values.end() && increment->command_index == index;
-    if (is_increment) writer.write_array_header(2);
-    writer.write_integer(result.position);
-    if (is_increment) writer.write_signed_integer(increment++->value);
-  }
-}
+// Bounds the replies that pile up in a session whose client does not read them.
+constexpr size_t kMaxValueCount = 256;
 
 }  // namespace
 
-void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count,
-                              std::string tenant, TimePoint start_time) {
+void PendingWrites::add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, std::string tenant,
+                              TimePoint start_time) {
   if (!is_empty()) {
     writes_.back().byte_count += get_following_replies().size();
     byte_count_ += get_following_replies().size();
   }
-  writes_.push_back({std::move(result), command_count, byte_count, std::move(tenant), start_time, {}});
+  value_count_ += format.value_count;
+  writes_.push_back({std::move(result), std::move(format), byte_count, std::move(tenant), start_time, {}});
   byte_count_ += byte_count;
 }
 
@@ -74,25 +35,20 @@ TimePoint PendingWrites::get_start_time(TimePoint arrival_time) const {
 }
 
 bool PendingWrites::is_full() const {
-  return !is_empty() && (writes_.size() >= kMaxWriteCount || get_memory_bytes() >= kMaxWriteBytes ||
-                         writes_.back().following_replies.size() >= kMaxFollowingReplyBytes);
+  return !is_empty() &&
+         (writes_.size() >= kMaxWriteCount || value_count_ >= kMaxValueCount || get_memory_bytes() >= kMaxWriteBytes ||
+          writes_.back().following_replies.size() >= kMaxFollowingReplyBytes);
 }
 
 Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& worker) {
   WorkerCounters& counters = worker.counters;
   Write& write = writes_.front();
   const WriteResult result = write.result.take_value();
-  ReplyWriter writer(output, Protocol::kResp2);  // These replies are the same in both versions.
-  if (result.new_lease != 0) {
-    writer.write_array_header(2);
-    writer.write_integer(result.position);
-    writer.write_integer(result.new_lease);
-  } else if (result.outcome == Outcome::kCommitted) {
-    if (write.command_count) writer.write_array_header(*write.command_count);
-    write_command_results(result, write.command_count.value_or(1), writer);
+  if (result.outcome == Outcome::kCommitted) {
+    write_commit_reply(result, write.format, output);
   } else {
-    const std::string error = describe_failure(result);
-    writer.write_error(error);
+    const std::string error = describe_write_failure(result);
+    ReplyWriter(output, write.format.protocol).write_error(error);
     if (result.outcome >= Outcome::kUnavailable && !is_exceeded_limit(result.detail))
       counters.failed_writes.increment();
     if (result.outcome == Outcome::kUnavailable && !write.tenant.empty() &&
@@ -112,6 +68,7 @@ Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& wo
 
 void PendingWrites::discard_oldest_write() {
   byte_count_ -= writes_.front().byte_count;
+  value_count_ -= writes_.front().format.value_count;
   writes_.pop_front();
 }
 

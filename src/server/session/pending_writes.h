@@ -7,14 +7,14 @@
 #include "cluster/primary/write.h"
 #include "runtime/base/future.h"
 #include "server/session/session_context.h"
+#include "server/session/write_replies.h"
 
 namespace fstore {
 
 // The submitted writes of one session that await their replies, oldest first.
 class PendingWrites {
  public:
-  // `command_count` is present for EXEC, whose reply repeats the position.
-  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count, std::string tenant,
+  void add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, std::string tenant,
                  TimePoint start_time);
 
   // From when the timeout counts for a write that is submitted now. Its wait behind writes that have failed is
@@ -44,7 +44,7 @@ class PendingWrites {
  private:
   struct Write {
     Future<WriteResult> result;
-    std::optional<size_t> command_count;
+    ReplyFormat format;
     size_t byte_count;  // Includes the following replies, unless it is the newest write.
     std::string tenant;
     TimePoint start_time;
@@ -54,6 +54,7 @@ class PendingWrites {
 
   std::list<Write> writes_;
   size_t byte_count_ = 0;
+  size_t value_count_ = 0;  // See ReplyFormat.
   // Of the last answered write, if it has failed.
   TimePoint failure_start_time_ = kDistantPast;
   TimePoint failure_end_time_ = kDistantPast;

@@ -23,7 +23,7 @@ TenantParts divide_read(const TenantView& tenants, const Request& request, size_
   if (!request.value_sizes) return parts;
   boost::unordered_flat_map<TenantId, size_t> indexes{{parts.front().tenant, 0}};
   for (size_t row_index = 0; row_index < request.value_sizes->size() && parts.size() < kMaxTenantCount; ++row_index) {
-    const TenantId tenant = get_tenant_id(tenants.get_tenant_name(request.read.rows[2 * row_index]));
+    const TenantId tenant = get_tenant_id(tenants.get_tenant_name(request.read.get_table(row_index)));
     const auto [entry, is_new] = indexes.try_emplace(tenant, parts.size());
     if (is_new) parts.push_back({tenant, row_index});
     const size_t byte_count = std::min<size_t>((*request.value_sizes)[row_index], parts.front().byte_count);
@@ -35,6 +35,7 @@ TenantParts divide_read(const TenantView& tenants, const Request& request, size_
 
 // A request that will get NOPERM must not use up the limits of the tenants that it names.
 bool reads_several_tenants(const TenantView& tenants, const Request& request, const Permissions& permissions) {
+  if (request.is_string_command()) return false;
   const Arguments rows = request.read.rows;
   bool has_several_tenants = false;
   for (size_t index = 2; index < rows.size(); index += 2) {

@@ -1,6 +1,7 @@
 #include "server/session/request.h"
 
 #include "server/session/read_parser.h"
+#include "server/session/string_reads.h"
 
 namespace fstore {
 namespace {
@@ -12,9 +13,13 @@ constexpr size_t kMaxReservedBytes = 14 * kKiB - 1;
 }  // namespace
 
 Request::Request(Arguments request_arguments, TimePoint arrival_time)
-    : command(find_command(request_arguments.front())),
-      arguments(request_arguments),
-      read{.arrival_time = arrival_time} {
+    : arguments(request_arguments), read{.arrival_time = arrival_time} {
+  parse_command();
+  if (command != nullptr && command->id == CommandId::kStringCall) parse_call();
+}
+
+void Request::parse_command() {
+  command = find_command(arguments.front());
   if (command == nullptr) {
     status = make_error(ErrorCode::kInvalidArgument, "unknown command {}", quote_text(arguments.front()));
     // A web page can make a browser send HTTP to this port. The lines of its body must not run as inline commands.
@@ -22,15 +27,32 @@ Request::Request(Arguments request_arguments, TimePoint arrival_time)
   } else if (!command->accepts_argument_count(arguments.size())) {
     status = make_arity_error(std::exchange(command, nullptr)->name);
   } else if (command->group == CommandGroup::kRead) {
-    if (Status parsed = parse_read_request(command->id, arguments, read); !parsed) status = std::move(parsed);
+    Status parsed = command->is_string_command() ? parse_string_read(command->string_command, arguments, read)
+                                                 : parse_read_request(command->id, arguments, read);
+    if (!parsed) status = std::move(parsed);
   }
+}
+
+void Request::parse_call() {
+  const Result<uint8_t> database = parse_database_index(arguments[1]);
+  const Result<uint64_t> wait_ms = parse_unsigned_integer("wait", arguments[2]);
+  arguments = arguments.subspan(kCallArgumentCount);
+  parse_command();
+  if (command == nullptr) return;
+  if (!database || !wait_ms || !command->is_string_command()) {
+    command = nullptr;
+    status = make_error(ErrorCode::kInvalidArgument, "syntax error: expected STRING.CALL database wait string-command");
+    return;
+  }
+  call_database = *database;
+  read.options.wait_timeout = std::chrono::milliseconds(std::min<uint64_t>(*wait_ms, kMaxWaitTimeout / 1ms));
 }
 
 Request::Request(Error error, bool is_fatal, TimePoint arrival_time)
     : status(tl::unexpected(std::move(error))), closes_connection(is_fatal), read{.arrival_time = arrival_time} {}
 
 std::string_view Request::get_table() const {
-  if (is_valid_read()) return read.rows.empty() ? read.table : read.rows.front();
+  if (is_valid_read() || is_string_command()) return read.get_table();
   const bool writes_table =
       command != nullptr && command->id >= CommandId::kRowPut && command->id <= CommandId::kTableTruncate;
   return writes_table ? arguments[1] : std::string_view();
@@ -73,6 +95,7 @@ DeferredRequest::DeferredRequest(const Request& original, std::shared_ptr<Memory
     if (!original.read.rows.empty()) continue;
     if (is_argument(original.read.table)) copy.table = view;
     if (is_argument(original.read.from)) copy.from = view;
+    if (is_argument(original.read.pattern)) copy.pattern = view;
     if (is_argument(original.read.prefix)) copy.prefix = view;
     if (original.read.to && is_argument(*original.read.to)) copy.to = view;
   }

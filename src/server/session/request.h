@@ -32,7 +32,10 @@ struct Request {
   [[nodiscard]] bool is_valid_read() const {
     return command != nullptr && command->group == CommandGroup::kRead && status;
   }
-  [[nodiscard]] bool is_valid_get() const { return command != nullptr && command->id == CommandId::kRowGet && status; }
+  [[nodiscard]] bool is_valid_get() const {
+    return is_valid_read() && read.type == ReadRequest::Type::kGet && read.row_result == ReadRequest::RowResult::kValue;
+  }
+  [[nodiscard]] bool is_string_command() const { return command != nullptr && command->is_string_command(); }
   [[nodiscard]] bool is_refused() const { return verdict >= Verdict::kShed; }
   // The first table that it reads or writes, whose tenant it belongs to. Empty if there is none.
   [[nodiscard]] std::string_view get_table() const;
@@ -40,6 +43,8 @@ struct Request {
   const Command* command = nullptr;  // Null if it is unknown or does not accept the number of arguments.
   Arguments arguments;
   Status status;  // Why `command` is null, or why the arguments of a read are invalid.
+  // Present if it came inside STRING.CALL. `command` and `arguments` are then those of the string command.
+  std::optional<uint8_t> call_database;
   bool closes_connection = false;
   Verdict verdict = Verdict::kUnchecked;
   bool are_bytes_charged = false;  // To the limit `read-bytes`.
@@ -47,7 +52,12 @@ struct Request {
   // Owns `read.value_sizes`. Null unless limits apply and the read names several tenants.
   std::shared_ptr<std::vector<uint32_t>> value_sizes;
   size_t byte_count = 0;  // In the input.
-  ReadRequest read;       // Its arrival time is set for every request.
+  // Its arrival time is set for every request. The session sets the table of every string command.
+  ReadRequest read;
+
+ private:
+  void parse_command();
+  void parse_call();
 };
 
 // The elements of a read's reply, in chunks that are passed to the output without a copy.

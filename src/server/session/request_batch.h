@@ -27,9 +27,9 @@ class RequestBatch {
   }
   // Includes a request, which is a valid get, in the lookup.
   void add_row(size_t index) {
-    const Arguments row = requests_[index].read.rows;
+    const ReadRequest& read = requests_[index].read;
     row_indexes_[index] = static_cast<uint8_t>(rows_.get_row_count());
-    rows_.add_row(row[0], row[1]);
+    rows_.add_row(read.get_table(), read.get_key(0));
   }
   void clear();
 

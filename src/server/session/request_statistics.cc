@@ -38,7 +38,7 @@ void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, Clien
                  .command = request.command->name,
                  .table = std::string(request.get_table()),
                  .client = client.get_identity()};
-  if (!read.rows.empty()) entry.key = read.rows[1].substr(0, SlowRead::kMaxKeyBytes);
+  if (!read.rows.empty()) entry.key = read.get_key(0).substr(0, SlowRead::kMaxKeyBytes);
   worker.context.slow_log.add_entry(std::move(entry));
 }
 

@@ -43,10 +43,11 @@ void refuse_for_memory(Request& request) {
                               "the pipeline holds memory that other requests need; --client-buffer-limit is reached");
 }
 
-// The requests after it may be for another user or in another protocol.
-bool is_login(const Request& request) {
+// The requests after it may be for another user or database, or in another protocol.
+bool changes_session(const Request& request) {
   return request.command != nullptr &&
-         (request.command->id == CommandId::kAuth || request.command->id == CommandId::kHello);
+         (request.command->id == CommandId::kAuth || request.command->id == CommandId::kHello ||
+          request.command->id == CommandId::kSelect);
 }
 
 // A small row in memory costs no more to serve than to refuse, so it does not count towards the share of its tenant.
@@ -194,7 +195,8 @@ bool Session::can_run_now(Turn& turn) {
 
 CpuFlow Session::select_flow(Turn& turn) {
   if (turn.flow) return *turn.flow;
-  const std::optional<Request> request = requests_.peek_request(worker_.spare_arguments);
+  std::optional<Request> request = requests_.peek_request(worker_.spare_arguments);
+  if (request) executor_.resolve_table(*request);
   return turn.flow.emplace(admission_.select_flow(request ? &*request : nullptr, get_login().get_permissions(),
                                                   requests_.get_byte_count(), turn));
 }
@@ -252,6 +254,7 @@ ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_co
   const size_t input_bytes = requests_.get_byte_count();
   const ParseStop stop = requests_.parse_requests(batch, max_count);
   const size_t end_index = batch.get_request_count();
+  for (size_t index = begin_index; index < end_index; ++index) executor_.resolve_table(batch.get_request(index));
   if (!turn.flow && end_index > begin_index && worker_.reads.turns.is_contended()) {
     turn.flow =
         admission_.select_flow(&batch.get_request(begin_index), get_login().get_permissions(), input_bytes, turn);
@@ -264,7 +267,7 @@ ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_co
     }
     admission_.admit_read(request, permissions, turn);
     const bool needs_row = !request.is_refused() || request.verdict == Verdict::kShedUnlessCached;
-    if (request.is_valid_get() && needs_row && permissions.can_read(request.read.rows.front())) {
+    if (request.is_valid_get() && needs_row && permissions.can_read(request.read.get_table())) {
       batch.add_row(index);
     }
   }
@@ -469,7 +472,8 @@ void Session::prefetch_reads(Turn& turn) {
   }
   SessionReader& reader = executor_.get_reader();
   RequestBatch& batch = worker_.batch;
-  while (deferred.back().is_examined && !is_login(deferred.back().request) && deferred.size() <= kMaxPrefetchCount &&
+  while (deferred.back().is_examined && !changes_session(deferred.back().request) &&
+         deferred.size() <= kMaxPrefetchCount &&
          requests_.get_deferred_bytes() - deferred.front().request.byte_count < kMaxPrefetchInputBytes &&
          can_prefetch(turn)) {
     batch.clear();
@@ -493,8 +497,7 @@ void Session::defer_requests(RequestBatch& batch, size_t begin_index, size_t end
 bool Session::try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup, Turn& turn) {
   const Request& request = deferred.request;
   if (request.is_valid_read() && request.read.reads_rows() && !request.is_refused() &&
-      (worker_.context.options.authenticator == nullptr ||
-       check_permissions(*request.command, request.arguments, get_login().get_permissions()))) {
+      (worker_.context.options.authenticator == nullptr || check_permissions(request, get_login().get_permissions()))) {
     if (!executor_.get_reader().can_prefetch()) return false;
     executor_.get_reader().start_prefetch(deferred, lookup, admission_.make_context(request));
     turn.work_bytes += kDeferralCostBytes + (deferred.read ? deferred.read->pending.take_uncharged_bytes() : 0);
@@ -554,7 +557,16 @@ Task<> Session::defer_large_request() {
   const TimePoint start_time = get_current_time();
   const TimePoint arrival_time = requests_.get_oldest_arrival_time();
   const bool is_granted = co_await requests_.defer_large_request(get_input_owner(), get_memory_deadline());
+  executor_.resolve_table(requests_.get_deferred_requests().back().request);
   executor_.get_writer().record_memory_wait(start_time, arrival_time, !is_granted);
+}
+
+MemoryOwner Session::get_input_owner() const {
+  const Command* command = find_command(requests_.peek_argument(0));
+  const bool names_table =
+      command == nullptr || (!command->is_string_command() && command->id != CommandId::kStringCall);
+  return executor_.get_memory_owner(names_table ? requests_.peek_argument(1)
+                                                : get_login().get_permissions().get_string_tables().front());
 }
 
 TimePoint Session::get_memory_deadline() const {

@@ -140,7 +140,7 @@ class Session {
            executor_.is_movable();
   }
   [[nodiscard]] bool needs_input() const;
-  [[nodiscard]] MemoryOwner get_input_owner() const { return executor_.get_memory_owner(requests_.peek_argument(1)); }
+  [[nodiscard]] MemoryOwner get_input_owner() const;
   void reserve_input();
   Task<> grow_input();
   Task<> defer_large_request();

@@ -33,6 +33,7 @@ struct SessionContext : ServerState {
   std::atomic<ClientId> next_client_id = 1;
   ClientRegistry clients;
   SlowLog slow_log;
+  ScanCursors scan_cursors;
   SnapshotBudget snapshots{info.memory_limit_bytes};
 };
 

@@ -1,6 +1,7 @@
 #include "server/session/session_reader.h"
 
 #include "server/session/read_limits.h"
+#include "server/session/string_replies.h"
 
 namespace fstore {
 namespace {
@@ -13,22 +14,32 @@ constexpr size_t kMaxUnreservedResultBytes = 256 * kKiB;
 // Roughly what write_reply_prefix() writes.
 constexpr size_t kReplyPrefixBytes = 24;
 
-// Everything before the elements of the result, except an array header.
-void write_reply_prefix(const ReadRequest& request, Position position, uint64_t checkpoint_id, ReplyWriter writer) {
+// Everything before the result.
+void write_reply_prefix(const Request& request, Position position, uint64_t checkpoint_id, ReplyWriter writer) {
+  if (request.call_database) write_call_header(position, request.read.table, writer);
+  if (request.is_string_command()) return;
   writer.write_array_header(3);
   writer.write_integer(position);
   writer.write_integer(checkpoint_id);
-  if (request.type == ReadRequest::Type::kBeginSnapshot) writer.write_status("OK");
+}
+
+// The part of the result before its elements. `number` is ReadOutcome::number.
+void write_result_header(const Request& request, size_t element_count, int64_t number, ReplyWriter writer) {
+  if (request.is_string_command())
+    return write_string_result_header(request.command->string_command, element_count, number, writer);
+  if (request.read.type == ReadRequest::Type::kBeginSnapshot) writer.write_status("OK");
+  if (request.read.has_array_result()) writer.write_array_header(element_count);
+  if (request.read.is_count()) writer.write_integer(element_count);
 }
 
 }  // namespace
 
-bool SessionReader::try_read(const ReadRequest& request, FirstLookup& lookup, TimePoint now) {
-  const Snapshot* snapshot = session_.find_snapshot(request, now);
+bool SessionReader::try_read(const Request& request, FirstLookup& lookup, TimePoint now) {
+  const Snapshot* snapshot = session_.find_snapshot(request.read, now);
   if (snapshot == nullptr) return false;
   if (lookup.snapshot != snapshot) return try_execute(request, *snapshot, lookup);
   if (lookup.row == nullptr || lookup.row->value.value_or("").size() > kMaxUnreservedResultBytes ||
-      !session_.try_serve_result(request, *snapshot)) {
+      !session_.try_serve_result(request.read, *snapshot)) {
     return false;
   }
   ReplyWriter writer(replies_.get_tail(), protocol_);
@@ -37,7 +48,7 @@ bool SessionReader::try_read(const ReadRequest& request, FirstLookup& lookup, Ti
   return true;
 }
 
-bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snapshot, FirstLookup& lookup) {
+bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup) {
   std::string& output = replies_.get_tail();
   ReplyWriter writer(output, protocol_);
   const size_t reply_offset = output.size();
@@ -46,12 +57,12 @@ bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snap
   FirstSlice& slice = worker_.first_slice;
   slice.loader.forget_missing_pages();
   slice.loader.release_pages();
-  ReadExecution& execution = slice.execution.emplace(request, snapshot, worker_.reads.tables, slice.loader);
+  ReadExecution& execution = slice.execution.emplace(request.read, snapshot, worker_.reads.tables, slice.loader);
   const Progress progress = execution.run_slice([&](auto element) { writer.write_element(element); },
                                                 [](size_t) { return kMaxUnreservedResultBytes; });
   work_bytes_ += execution.get_slice_bytes();
   const bool is_served = (progress == Progress::kFinished || progress == Progress::kNoTable) &&
-                         session_.try_serve_result(request, snapshot);
+                         session_.try_serve_result(request.read, snapshot);
   const bool can_continue = progress == Progress::kMissingPages || progress == Progress::kBudgetExhausted;
   if (can_continue) slice.encoded_elements.assign(output, result_offset);
   if (!is_served || progress == Progress::kNoTable) output.resize(reply_offset);
@@ -59,17 +70,17 @@ bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snap
     lookup = {.snapshot = &snapshot, .slice = can_continue ? &slice : nullptr};
   } else if (progress == Progress::kNoTable) {
     writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
-  } else if (request.has_array_result()) {
-    writer.insert_array_header(result_offset, execution.get_element_count());
-  } else if (request.is_count()) {
-    writer.write_integer(execution.get_element_count());
+  } else {
+    std::string header;
+    write_result_header(request, execution.get_element_count(), execution.get_number(), {header, protocol_});
+    output.insert(result_offset, header);
   }
   return is_served;
 }
 
-bool SessionReader::try_read(PendingRead& read, ReplyElements& elements, MemoryOwner owner, TimePoint now) {
-  const std::optional<ReadOutcome> outcome = session_.try_complete_read(read, owner, now);
-  if (outcome) append_reply(*outcome, read, elements);
+bool SessionReader::try_read(const Request& request, DeferredRequest::Read& read, MemoryOwner owner, TimePoint now) {
+  const std::optional<ReadOutcome> outcome = session_.try_complete_read(read.pending, owner, now);
+  if (outcome) append_reply(request, *outcome, read);
   return outcome.has_value();
 }
 
@@ -88,7 +99,7 @@ void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup
 }
 
 void SessionReader::finish_read(const ReadOutcome& outcome, DeferredRequest& deferred) {
-  auto& [elements, pending] = *deferred.read;
+  const PendingRead& pending = deferred.read->pending;
   Request& request = deferred.request;
   if (outcome.kind == Kind::kServed && request.verdict != Verdict::kUnchecked && request.read.reads_rows() &&
       !try_charge_read_bytes(worker_.tenants, request, kReplyPrefixBytes + pending.get_result_bytes(),
@@ -96,10 +107,10 @@ void SessionReader::finish_read(const ReadOutcome& outcome, DeferredRequest& def
     replies_.borrow_spare_buffer();
     return refuse_unstarted_read(request);
   }
-  append_reply(outcome, pending, elements);
+  append_reply(request, outcome, *deferred.read);
 }
 
-void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements) {
+void SessionReader::append_reply(const Request& request, const ReadOutcome& outcome, DeferredRequest::Read& read) {
   replies_.borrow_spare_buffer();
   ReplyWriter writer(replies_.get_tail(), protocol_);
   if (outcome.kind == Kind::kRefused) {
@@ -107,23 +118,21 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
     const NodeStatus status = worker_.context.node.get_status();
     return refuse_read(outcome.refusal, status.get_loading_reason(), status.last_store_error);
   }
-  if (outcome.kind == Kind::kShed) return shed_read(read.get_request());
+  if (outcome.kind == Kind::kShed) return shed_read(request.read);
   if (outcome.kind == Kind::kTooLarge)
     return writer.write_error("ERR reply exceeds the limit of 64 MiB; request fewer rows");
   if (outcome.kind == Kind::kNoTable)
     return writer.write_error(format_missing_table_error(outcome.position, outcome.detail));
-  write_reply_prefix(read.get_request(), outcome.position, outcome.checkpoint_id, writer);
-  if (read.get_request().has_array_result()) writer.write_array_header(outcome.element_count);
-  if (read.get_request().is_count()) writer.write_integer(outcome.element_count);
-  replies_.append_buffer(elements.get_buffer());
-  read.transfer_memory(replies_.get_memory());
+  write_reply_prefix(request, outcome.position, outcome.checkpoint_id, writer);
+  write_result_header(request, outcome.element_count, outcome.number, writer);
+  replies_.append_buffer(read.elements.get_buffer());
+  read.pending.transfer_memory(replies_.get_memory());
   replies_.release_unused_memory();
 }
 
 void SessionReader::refuse_unstarted_read(const Request& request) {
   if (request.verdict < Verdict::kOverReadLimit) return shed_read(request.read);
-  const std::string_view tenant = worker_.tenants.get_tenant_name(
-      request.read.rows.empty() ? request.read.table : request.read.rows[2 * size_t{request.limited_row_index}]);
+  const std::string_view tenant = worker_.tenants.get_tenant_name(request.read.get_table(request.limited_row_index));
   const TenantLimit limit = request.verdict == Verdict::kOverReadLimit ? TenantLimit::kReads : TenantLimit::kReadBytes;
   refuse_read(Refusal::kUnavailable,
               describe_exceeded_limit(tenant, limit, worker_.tenants.get_settings(get_tenant_id(tenant))));

@@ -27,8 +27,8 @@ class SessionReader {
   // These four need an open ReadSection. `now` is a clock reading from the start of the turn.
   // The first two append the reply, or append nothing and return false if the read needs a wait, a page fetch, a
   // reservation or more than one slice. This one then leaves what it has found in `lookup`.
-  bool try_read(const ReadRequest& request, FirstLookup& lookup, TimePoint now);
-  bool try_read(PendingRead& read, ReplyElements& elements, MemoryOwner owner, TimePoint now);
+  bool try_read(const Request& request, FirstLookup& lookup, TimePoint now);
+  bool try_read(const Request& request, DeferredRequest::Read& read, MemoryOwner owner, TimePoint now);
   // The work of the first of these since the last call, except that of a get.
   size_t take_work_bytes() { return std::exchange(work_bytes_, 0); }
   // For a read whose turn has come.
@@ -48,8 +48,8 @@ class SessionReader {
   void refuse_unstarted_read(const Request& request);
 
  private:
-  bool try_execute(const ReadRequest& request, const Snapshot& snapshot, FirstLookup& lookup);
-  void append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements);
+  bool try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup);
+  void append_reply(const Request& request, const ReadOutcome& outcome, DeferredRequest::Read& read);
   void shed_read(const ReadRequest& request);
 
   SessionWorker& worker_;

@@ -37,16 +37,20 @@ void SessionWriter::record_memory_wait(TimePoint wait_start_time, TimePoint arri
   if (is_refused) writes_.record_failure(get_start_time(arrival_time));
 }
 
-Status SessionWriter::execute_write(const Command& command, Arguments arguments, TimePoint arrival_time,
-                                    ReplyWriter writer) {
+Status SessionWriter::execute_write(const Request& request, ReplyWriter writer) {
+  const Command& command = *request.command;
   if (multi_ && command.id == CommandId::kLeaseBegin) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside MULTI", command.name);
   }
   // An aborted transaction keeps nothing, but its commands are still validated.
   TransactionBuilder single_command;
   TransactionBuilder& builder = multi_ && !multi_->is_aborted ? multi_->builder : single_command;
-  FSTORE_RETURN_IF_ERROR(builder.add_command(command, arguments));
-  multi_ ? writer.write_status("QUEUED") : submit_write(builder, std::nullopt, arrival_time);
+  FSTORE_RETURN_IF_ERROR(
+      command.is_string_command()
+          ? builder.add_string_command(command, request.arguments, request.read.table, is_in_transaction())
+          : builder.add_command(command, request.arguments));
+  if (request.call_database) builder.get_reply_format().call_table = request.read.table;
+  multi_ ? writer.write_status("QUEUED") : submit_write(builder, request.read.arrival_time);
   return {};
 }
 
@@ -69,7 +73,8 @@ Status SessionWriter::execute_transaction_command(const Command& command, TimePo
   } else if (multi->builder.get_command_count() == 0) {
     writer.write_array_header(0);
   } else {
-    submit_write(multi->builder, multi->builder.get_command_count(), arrival_time);
+    multi->builder.get_reply_format().is_exec = true;
+    submit_write(multi->builder, arrival_time);
   }
   return {};
 }
@@ -82,16 +87,16 @@ void SessionWriter::authorize_transaction(const Permissions& permissions) {
   if (multi_ && multi_->have_rights_changed && !multi_->builder.is_permitted(permissions)) abort_transaction();
 }
 
-void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count,
-                                 TimePoint arrival_time) {
+void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_time) {
   worker_.counters.writes.increment();
   Transaction transaction = builder.take_transaction();
   std::string tenant(
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
   const TimePoint start_time = get_start_time(arrival_time);
+  builder.get_reply_format().protocol = client_.protocol;
   writes_.add_write(
       worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time),
-      command_count, builder.get_memory_bytes(), std::move(tenant), start_time);
+      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(tenant), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {

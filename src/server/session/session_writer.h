@@ -28,7 +28,7 @@ class SessionWriter {
   // After each request of the session.
   void reset_memory_wait() { memory_wait_duration_ = {}; }
   // For CommandGroup::kWrite and kTransaction. On failure they write nothing, and the caller rejects the request.
-  Status execute_write(const Command& command, Arguments arguments, TimePoint arrival_time, ReplyWriter writer);
+  Status execute_write(const Request& request, ReplyWriter writer);
   Status execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer);
 
   [[nodiscard]] bool is_in_transaction() const { return multi_ != nullptr; }
@@ -63,7 +63,7 @@ class SessionWriter {
   [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time) const {
     return writes_.get_start_time(arrival_time) - memory_wait_duration_;
   }
-  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count, TimePoint arrival_time);
+  void submit_write(TransactionBuilder& builder, TimePoint arrival_time);
 
   SessionWorker& worker_;
   const ClientState& client_;

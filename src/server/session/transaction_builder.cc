@@ -4,6 +4,7 @@
 #include "server/resp/reply_writer.h"
 #include "server/session/authorization.h"
 #include "server/session/lease_commands.h"
+#include "server/session/string_writes.h"
 #include "storage/format/coding.h"
 
 namespace fstore {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMutationBytes = sizeof(Mutation) + 88;
 // Of each transaction: its entries in PendingWrites and in the sequencer, and the state of its Future.
 constexpr size_t kTransactionOverheadBytes = 512;
+// Of each mutation of a string command, besides.
+constexpr size_t kStringMutationBytes = sizeof(StringReply) + sizeof(RowReport);
 // An import has one mutation for each table, whose encoding is smaller.
 constexpr size_t kImportExpansionFactor = 8;
 
@@ -29,6 +32,7 @@ Result<int64_t> parse_signed_integer(std::string_view subject, std::string_view 
 }  // namespace
 
 size_t TransactionBuilder::count_mutations(const Command& command, Arguments arguments) {
+  if (command.is_string_command()) return count_string_mutations(command.string_command, arguments);
   if (command.id == CommandId::kRowPut) return arguments.size() / 2 - 1;
   if (command.id == CommandId::kRowDelete) return arguments.size() - 2;
   if (command.id == CommandId::kTableCreate || command.id == CommandId::kTableDrop) return arguments.size() - 1;
@@ -42,19 +46,26 @@ size_t TransactionBuilder::estimate_memory_bytes(const Command& command, Argumen
   for (const std::string_view argument : arguments) byte_count += argument.size();
   if (command.id == CommandId::kImportCommit) byte_count *= kImportExpansionFactor;
   if (command.id == CommandId::kRowCompareAndSet) byte_count += arguments[1].size() + arguments[2].size();
+  if (command.is_string_command()) byte_count += kMaxTableNameBytes + mutation_count * kStringMutationBytes;
   return byte_count + (mutation_count + 1) * kMutationBytes + kTransactionOverheadBytes;
 }
 
-Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
-  using enum Mutation::Type;
+Status TransactionBuilder::start_command(const Command& command, Arguments arguments) {
   for (const std::string_view argument : arguments.subspan(1)) argument_bytes_ += argument.size();
   if (argument_bytes_ > kMaxTransactionBytes) {
     return make_size_error("transaction", argument_bytes_, kMaxTransactionBytes);
   }
   const size_t mutation_count = mutations_.size() + count_mutations(command, arguments);
-  if (mutation_count > kMaxMutationCount) return make_mutation_count_error();
+  if (mutation_count > kMaxMutationCount || get_command_count() == kMaxMutationCount)
+    return make_mutation_count_error();
   if (mutation_count > 2 * mutations_.capacity()) mutations_.reserve(mutation_count);
-  if (command_count_++ == 0) memory_bytes_ += kTransactionOverheadBytes;
+  if (reply_format_.command_count++ == 0) memory_bytes_ += kTransactionOverheadBytes;
+  return {};
+}
+
+Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
+  using enum Mutation::Type;
+  FSTORE_RETURN_IF_ERROR(start_command(command, arguments));
   const std::string_view table = arguments.size() > 1 ? arguments[1] : "";
   switch (command.id) {
     case CommandId::kLeaseBegin:
@@ -84,12 +95,41 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
   }
 }
 
+Status TransactionBuilder::add_string_command(const Command& command, Arguments arguments, std::string_view table,
+                                              bool is_in_multi) {
+  FSTORE_RETURN_IF_ERROR(start_command(command, arguments));
+  const Result<StringWrite> write = parse_string_write(command, arguments);
+  if (!write && !is_in_multi) return tl::unexpected(write.error());
+  StringReply& reply = reply_format_.string_replies.emplace_back(
+      StringReply{write ? write->reply_type : StringReplyType::kError, get_command_count() - 1});
+  if (!write) {
+    reply.error = write.error().message;
+    memory_bytes_ += sizeof(StringReply) + reply.error.size();
+    return {};
+  }
+  const Mutation& prototype = write->prototype;
+  const Arguments rows = write->rows;
+  for (size_t index = 0; index < std::max<size_t>(rows.size(), 1); index += write->has_values ? 2 : 1) {
+    FSTORE_RETURN_IF_ERROR(add_mutation(prototype.type, index == 0 ? std::optional(table) : std::nullopt,
+                                        rows.empty() ? "" : rows[index],
+                                        write->has_values ? rows[index + 1] : write->value.value_or(prototype.value)));
+    mutations_.back().update = prototype.update;
+    mutations_.back().is_table_optional = true;
+    memory_bytes_ += kStringMutationBytes;
+  }
+  if (prototype.reads_row()) reply.report_count = rows.size();
+  if (prototype.update.returns_value) reply_format_.value_count += rows.size();
+  return {};
+}
+
 bool TransactionBuilder::is_permitted(const Permissions& permissions) const {
   const auto allows_command = [&](const Command* command) {
     return check_permissions(*command, {}, permissions).has_value();
   };
   const auto allows_mutation = [&](const Mutation& mutation) {
     if (mutation.type >= Mutation::Type::kChangeLease || mutation.table.empty()) return true;
+    if (mutation.type == Mutation::Type::kUpdateRow && mutation.update.action == RowUpdate::Action::kNone)
+      return permissions.can_read(mutation.table);
     return permissions.can_write(mutation.table) &&
            (mutation.type != Mutation::Type::kRenameTable || permissions.can_write(mutation.value));
   };
@@ -147,7 +187,8 @@ Status TransactionBuilder::add_increment(Arguments arguments) {
     FSTORE_RETURN_IF_ERROR(value);
     bound = *value;
   }
-  const Increment increment{*delta, min_value.value_or(INT64_MIN), max_value.value_or(INT64_MAX), command_count_ - 1};
+  const Increment increment{*delta, min_value.value_or(INT64_MIN), max_value.value_or(INT64_MAX),
+                            get_command_count() - 1};
   if (increment.min_value > increment.max_value) {
     return make_error(ErrorCode::kInvalidArgument, "MIN {} exceeds MAX {}", increment.min_value, increment.max_value);
   }

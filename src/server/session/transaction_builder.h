@@ -3,6 +3,7 @@
 #include "cluster/primary/write.h"
 #include "server/auth/permissions.h"
 #include "server/session/commands.h"
+#include "server/session/write_replies.h"
 
 namespace fstore {
 
@@ -21,14 +22,20 @@ class TransactionBuilder {
   // incomplete and must not be submitted.
   Status add_command(const Command& command, Arguments arguments);
 
+  // The same for a string command that can be queued, on the keys of `table`. Inside MULTI, an error that Redis reports
+  // only at EXEC becomes its reply.
+  Status add_string_command(const Command& command, Arguments arguments, std::string_view table, bool is_in_multi);
+
   // True if `permissions` allow every command that was added.
   [[nodiscard]] bool is_permitted(const Permissions& permissions) const;
-  [[nodiscard]] size_t get_command_count() const { return command_count_; }
+  [[nodiscard]] size_t get_command_count() const { return reply_format_.command_count; }
+  ReplyFormat& get_reply_format() { return reply_format_; }
   // Includes what the primary needs to validate the transaction, and the reply.
   [[nodiscard]] size_t get_memory_bytes() const { return memory_bytes_; }
   Transaction take_transaction() { return std::move(mutations_); }
 
  private:
+  Status start_command(const Command& command, Arguments arguments);
   Status add_lease_command(const Command& command, Arguments arguments);
   Status add_rows(Mutation::Type type, Arguments arguments);
   Status add_compare_and_set(Arguments arguments);
@@ -41,7 +48,7 @@ class TransactionBuilder {
 
   Transaction mutations_;
   std::vector<const Command*> lease_commands_;  // Without duplicates. Their rights do not depend on a table.
-  size_t command_count_ = 0;
+  ReplyFormat reply_format_;
   size_t argument_bytes_ = 0;
   size_t memory_bytes_ = 0;
 };

@@ -136,7 +136,7 @@ TEST_F(SessionTest, ClosesAfterQuitProtocolErrorsAndHttp) {
 
 TEST_F(SessionTest, AnswersTheHandshakesOfStockClients) {
   EXPECT_THAT(execute_commands({"CLIENT SETINFO lib-name x", "CLIENT SETNAME n", "CLIENT GETNAME", "SELECT 0",
-                                "SELECT 1", "AUTH secret", "AUTH default secret", "AUTH other secret", "HELLO 4",
+                                "SELECT 16", "AUTH secret", "AUTH default secret", "AUTH other secret", "HELLO 4",
                                 "COMMAND INFO row.get nosuch", "CONFIG GET save", "ECHO x", "\"a\\r\\n+OK\""}),
               ElementsAre("OK", "OK", "n", "OK", StartsWith("-ERR "), StartsWith("-ERR "), "OK",
                           StartsWith("-WRONGPASS "), StartsWith("-NOPROTO "), "[[row.get -3 [readonly] 0 0 0] nil]",
