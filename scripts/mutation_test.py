@@ -24,6 +24,7 @@ class Edit(NamedTuple):
 GENERATION = "quorum/member/stored_generation.cc"
 RECOVERY = "quorum/client/tail_recovery.cc"
 SWITCHES = "cluster/quorum_log/switching_appender.cc"
+APPENDER = "cluster/quorum_log/generation_appender.cc"
 MUTATIONS: dict[str, list[Edit]] = {
     # The new term reaches the store only with the first checkpoint, so only a higher term deposes the candidate.
     "term-in-root": [
@@ -131,11 +132,16 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "quorum-term-confirmation": [
-        Edit(SWITCHES, "if (co_await quorum::confirm", "if (deadline != kNoDeadline || co_await quorum::confirm")
+        Edit(
+            SWITCHES, "if (co_await confirm_generations", "if (deadline != kNoDeadline || co_await confirm_generations"
+        )
     ],
     "quorum-store-is-no-proof": [Edit("cluster/replication/follower.cc", "if (log_end.is_proof) ", "")],
     "quorum-switch-stores-batches": [Edit(SWITCHES, "co_await generation_appender_->store_all_batches();", "")],
     "quorum-switch-stops-proofs": [Edit(SWITCHES, "if (!pause_time_) {", "if (generation_appender_) {")],
+    "quorum-overlap-stores-batches": [Edit(APPENDER, "  co_await store_all_batches();\n", "")],
+    "quorum-overlap-commits-on-new": [Edit(APPENDER, "< new_->get_committed_count()", "< batch_count_")],
+    "quorum-overlap-commits-on-old": [Edit(APPENDER, "commits(current_->get", "commits((new_ ? new_ : current_)->get")],
     "quorum-upload-only-committed": [
         Edit("cluster/quorum_log/segment_archiver.cc", " || entry.end_batch_count > released_count_", "")
     ],

@@ -65,6 +65,12 @@ mtype:rule = {
   delete_leaves_tombstone,
   delete_after_root_update,
   delete_spares_later_terms,
+  /* Replacing a generation without a pause */
+  overlap_commits_on_old,
+  overlap_commits_on_new,
+  overlap_uploads_base,
+  overlap_probes_old,
+  overlap_probes_new,
   /* Takeover */
   claim_keeps_generation,
   seal_stops_appends,
@@ -245,8 +251,13 @@ end:
 #define UPDATING 4    /* It has sent the root that names `next_generation`, and does not know the outcome. */
 #define DEPOSED 5
 
+/* While a node is SERVING, it can send each write to `next_generation` first, and then commit it on `generation`. */
+#define NO_OVERLAP 0
+#define BEFORE_UPDATE 1
+#define AFTER_UPDATE 2  /* The root has named `next_generation`, but the node does not know that. */
+
 typedef Node {
-  byte phase;
+  byte phase, overlap;
   byte generation = NO_GENERATION, next_generation = NO_GENERATION;
   byte sent_log, committed_log, stored_log;
   byte slot_term, slot_sequence;
@@ -300,6 +311,7 @@ inline step_down() {
                                      0 : N.sent_log & ~N.committed_log & CURRENT.sent_writes);
   forget_replies();
   N.phase = DEPOSED;
+  N.overlap = NO_OVERLAP;
   N.generation = NO_GENERATION;
   N.next_generation = NO_GENERATION;
   N.sent_log = 0; N.committed_log = 0; N.stored_log = 0;
@@ -322,13 +334,19 @@ inline put_segment(log) {
   fi
 }
 
-#define UPLOAD_LIMIT                                                                                  \
-  (IS_USING_QUORUM && HOLDS(upload_only_committed) -> N.committed_log : N.sent_log)
+/* The writes before an overlap are uploaded even if the old members have failed. */
+#define RELEASED_LOG (N.overlap == NO_OVERLAP -> N.committed_log : MAX(N.committed_log, NEXT.base_log))
+#define UPLOAD_LIMIT (IS_USING_QUORUM && HOLDS(upload_only_committed) -> RELEASED_LOG : N.sent_log)
 #define CAN_UPLOAD                                                                                    \
   (N.stored_log < UPLOAD_LIMIT && (N.phase != RECOVERING || (!HOLDS(upload_under_own_term) && HAS_RECOVERY_QUORUM)))
 
-#define HAS_ACKNOWLEDGED(m) ((CURRENT.acknowledged[m] & NEXT_WRITE(N.committed_log, N.sent_log)) != 0)
-#define ACKNOWLEDGMENT_COUNT (HAS_ACKNOWLEDGED(0) + HAS_ACKNOWLEDGED(1) + HAS_ACKNOWLEDGED(2))
+#define HAS_QUORUM(generation, write)                                                                 \
+  (((generation.acknowledged[0] & (write)) != 0) + ((generation.acknowledged[1] & (write)) != 0) +    \
+   ((generation.acknowledged[2] & (write)) != 0) >= (HOLDS(commit_needs_two_members) -> 2 : 1))
+#define UNCOMMITTED_WRITE NEXT_WRITE(N.committed_log, N.sent_log)
+#define CAN_COMMIT                                                                                    \
+  (HAS_QUORUM(CURRENT, UNCOMMITTED_WRITE) || (!HOLDS(overlap_commits_on_old) && HAS_QUORUM(NEXT, UNCOMMITTED_WRITE)))
+#define HELD_WRITE NEXT_WRITE(CURRENT.sent_writes, NEXT.sent_writes)
 
 #define ACCEPTS_WRITES                                                                                \
   (N.phase == SERVING ||                                                                              \
@@ -395,7 +413,7 @@ end_following:
        N.sent_log = MAX(N.sent_log, N.stored_log);
        /* Durability: it has every visible write, and the members still have those that the store lacks. */
        assert(root_term != term || IS_PREFIX(visible_log, N.sent_log));
-       assert(root_term != term || (CURRENT.trimmed_writes & ~N.stored_log) == 0);
+       assert(root_term != term || ((CURRENT.base_log | CURRENT.trimmed_writes) & ~N.stored_log) == 0);
        N.committed_log = N.stored_log;
        forget_replies();
        N.phase = DRAINING
@@ -405,7 +423,10 @@ end_following:
   :: d_step {
        ACCEPTS_WRITES && write_count < WRITE_COUNT ->
        N.sent_log = N.sent_log | BIT(write_count);
-       CURRENT.sent_writes = (N.generation == NO_GENERATION -> 0 : CURRENT.sent_writes | BIT(write_count));
+       if
+       :: N.overlap != NO_OVERLAP -> NEXT.sent_writes = NEXT.sent_writes | BIT(write_count)
+       :: else -> CURRENT.sent_writes = (N.generation == NO_GENERATION -> 0 : CURRENT.sent_writes | BIT(write_count))
+       fi;
        write_count++;
        if
        :: !HOLDS(reveal_after_commit) && N.generation != NO_GENERATION -> reveal_log(N.sent_log)
@@ -413,8 +434,7 @@ end_following:
        fi
      }
   :: d_step {
-       ACKNOWLEDGMENT_COUNT >= (HOLDS(commit_needs_two_members) -> 2 : 1) &&
-       (CURRENT.owner_term == term || !HOLDS(only_primary_commits)) ->
+       CAN_COMMIT && (CURRENT.owner_term == term || !HOLDS(only_primary_commits)) ->
        N.committed_log = N.committed_log | NEXT_WRITE(N.committed_log, N.sent_log);
        reveal_log(N.committed_log)
      }
@@ -445,11 +465,46 @@ end_following:
        create_on_member(1)
      }
   :: d_step {
-       N.next_generation != NO_GENERATION && N.phase != UPDATING && !HAS_FLAG(N.next_generation, 2, IN_ROOT) ->
+       N.next_generation != NO_GENERATION && N.phase != UPDATING && N.overlap == NO_OVERLAP &&
+       !HAS_FLAG(N.next_generation, 2, IN_ROOT) ->
        create_on_member(2);
        sort_members(N.next_generation)
      }
-  :: d_step { N.phase == SERVING && N.generation != N.next_generation -> N.phase = DRAINING }
+  /* From one generation to another. */
+  :: d_step {
+       IS_USING_QUORUM && N.next_generation != NO_GENERATION && N.overlap == NO_OVERLAP ->
+       N.overlap = BEFORE_UPDATE;
+       NEXT.base_log = N.sent_log
+     }
+  :: d_step {
+       N.overlap != NO_OVERLAP && HELD_WRITE != 0 && (HAS_QUORUM(NEXT, HELD_WRITE) || !HOLDS(overlap_commits_on_new)) ->
+       CURRENT.sent_writes = CURRENT.sent_writes | HELD_WRITE
+     }
+  :: d_step {
+       N.overlap == BEFORE_UPDATE && root_term == term && (N.stored_log >= NEXT.base_log || !HOLDS(overlap_uploads_base)) ->
+       root_generation = N.next_generation;
+       N.overlap = AFTER_UPDATE
+     }
+  :: d_step {
+       N.overlap == AFTER_UPDATE ->
+       N.committed_log = RELEASED_LOG;
+       N.overlap = NO_OVERLAP;
+       N.generation = N.next_generation;
+       N.next_generation = NO_GENERATION;
+       CURRENT.was_opened = true
+     }
+  /* The update has failed for good, because a new member is no longer configured. The node closes the generation. */
+  :: d_step {
+       N.overlap == BEFORE_UPDATE ->
+       N.overlap = NO_OVERLAP;
+       N.next_generation = NO_GENERATION;
+       N.phase = DRAINING
+     }
+  /* From or to the store, with a pause. */
+  :: d_step {
+       N.phase == SERVING && (N.generation == NO_GENERATION) != (N.next_generation == NO_GENERATION) ->
+       N.phase = DRAINING
+     }
   :: d_step {
        N.phase == DRAINING && (N.stored_log == N.sent_log || !HOLDS(switch_uploads_all)) ->
        if
@@ -496,6 +551,11 @@ end_following:
    (!HOLDS(switch_stops_proofs) && N.phase != DEPOSED && G.was_opened && G.owner_term == term))
 #define CONFIRMS_GENERATION(m) (G.state[m] == OPEN && !HAS_FLAG(g, m, PROBED) && COUNT_FLAG(g, PROBED) < 2)
 
+/* During an overlap the root may name either generation, so the primary also asks the members of the new one. */
+#define CONFIRMS_NEW_GENERATION(m)                                                                    \
+  (generations[new_generation].state[m] == OPEN && !HAS_FLAG(new_generation, m, PROBED) && COUNT_FLAG(new_generation, PROBED) < 2)
+#define IS_CONFIRMED(g) (COUNT_FLAG(g, PROBED) >= (HOLDS(proof_needs_two_members) -> 2 : 1))
+
 inline confirm_generation(m) {
   SET_FLAG(g, m, PROBED);
   proven_log = (HOLDS(proof_needs_primary) -> proven_log : MAX(proven_log, G.base_log | G.tail[m]));
@@ -504,13 +564,21 @@ inline confirm_generation(m) {
 
 /* Asks the primary of `term` and the members of generation `g`, which may both be outdated. */
 proctype read_with_quorum_proof(byte term; byte g) {
-  byte expected_log, proven_log;
+  byte expected_log, proven_log, new_generation = NO_GENERATION;
   bool has_primary_reply;
 end_arrival:
   d_step { visible_log != 0 -> expected_log = visible_log }
 end:
   do
-  :: d_step { !has_primary_reply && ANSWERS_PROBES_FOR(g) -> has_primary_reply = true; proven_log = N.committed_log }
+  :: d_step {
+       !has_primary_reply && ANSWERS_PROBES_FOR(g) ->
+       has_primary_reply = true;
+       proven_log = RELEASED_LOG;
+       new_generation = (N.overlap == NO_OVERLAP -> NO_GENERATION : N.next_generation)
+     }
+  :: d_step { CONFIRMS_NEW_GENERATION(0) -> SET_FLAG(new_generation, 0, PROBED); sort_members(new_generation) }
+  :: d_step { CONFIRMS_NEW_GENERATION(1) -> SET_FLAG(new_generation, 1, PROBED); sort_members(new_generation) }
+  :: d_step { CONFIRMS_NEW_GENERATION(2) -> SET_FLAG(new_generation, 2, PROBED); sort_members(new_generation) }
   :: d_step { CONFIRMS_GENERATION(0) -> confirm_generation(0) }
   :: d_step { CONFIRMS_GENERATION(1) -> confirm_generation(1) }
   :: d_step { CONFIRMS_GENERATION(2) -> confirm_generation(2) }
@@ -518,7 +586,8 @@ end:
   :: d_step { !HOLDS(proof_names_probe) -> expected_log = visible_log }
   :: d_step {
        (has_primary_reply || (!HOLDS(proof_needs_primary) && G.was_opened)) &&
-       COUNT_FLAG(g, PROBED) >= (HOLDS(proof_needs_two_members) -> 2 : 1) ->
+       (new_generation == NO_GENERATION -> IS_CONFIRMED(g) :
+        (IS_CONFIRMED(g) || !HOLDS(overlap_probes_old)) && (IS_CONFIRMED(new_generation) || !HOLDS(overlap_probes_new))) ->
        assert(IS_PREFIX(expected_log, proven_log))
      }
   od

@@ -160,8 +160,8 @@ TEST(SimulationTest, SeedsWithLogNodesPassAndReachTheirRareBranches) {
   }
   for (const char* branch :
        {"batch committed on log nodes", "commits and fresh reads during an outage of the store", "generation closed",
-        "generation of two members opened", "log disk damaged", "log node exits after a failed write",
-        "log node trimmed", "store commit after the loss of two log nodes",
+        "generation of two members opened", "generation replaced without a pause", "log disk damaged",
+        "log node exits after a failed write", "log node trimmed", "store commit after the loss of two log nodes",
         "switch repeated after another update of the root", "tail of a generation stored",
         "takeover while a log node hangs"}) {
     EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;

@@ -145,7 +145,7 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
 
 void StoreAuditor::commit_batch(const SharedBytes& body, bool is_generation_open) {
   const Segment batch = decode_segment(body).value();
-  if (!is_generation_open && batch.get_end_position() > stored_positions_.get_highest_position()) {
+  if (!is_generation_open && batch.get_end_position() > model_.get_position()) {
     return verdict_.report_violation("lost-batch", "position {} commits on a generation that the root has closed",
                                      batch.get_end_position());
   }
@@ -203,9 +203,22 @@ void StoreAuditor::observe_generation(const LogGeneration& previous) {
       verdict_.report_violation("root-order", "version {} opens a generation again", root_.version);
     }
   }
-  if (stored_positions_.get_highest_position() != model_.get_position()) {
+  // The store and the new generation together have every committed batch.
+  Position end_position = stored_positions_.get_highest_position();
+  if (generation.is_open() && take_early_batches_) {
+    for (const SharedBytes& body : take_early_batches_({generation.term, generation.nonce})) {
+      const Segment batch = decode_segment(body).value();
+      if (batch.header.get_gap_start() > end_position) {
+        return verdict_.report_violation("lost-batch", "version {} of the root skips the positions from {} to {}",
+                                         root_.version, end_position, batch.header.get_gap_start());
+      }
+      end_position = std::max(end_position, batch.get_end_position());
+      commit_records(batch);
+    }
+  }
+  if (end_position != model_.get_position()) {
     verdict_.report_violation("lost-batch", "version {} of the root ends a generation at position {}, expected {}",
-                              root_.version, stored_positions_.get_highest_position(), model_.get_position());
+                              root_.version, end_position, model_.get_position());
   }
 }
 

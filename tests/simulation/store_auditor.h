@@ -31,8 +31,15 @@ class StoreAuditor {
   [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
   // Behind the committed positions while the log nodes have batches that the store lacks.
   [[nodiscard]] const history::PositionTimeline& get_stored_positions() const { return stored_positions_; }
-  // Two log nodes have synced the batch. Unless `is_generation_open`, it must be in the store already.
+  // Two log nodes have synced the batch. Unless `is_generation_open`, it must be committed already.
   void commit_batch(const SharedBytes& body, bool is_generation_open);
+  // `take_batches` returns the batches that two members of a generation have synced before the root names it.
+  void set_early_batch_source(std::function<std::vector<SharedBytes>(GenerationName)> take_batches) {
+    take_early_batches_ = std::move(take_batches);
+  }
+  [[nodiscard]] bool has_opened_generation_in(Term term) const {
+    return std::ranges::count(opened_generations_, term, &GenerationName::term) > 0;
+  }
   [[nodiscard]] bool was_generation_opened(GenerationName name) const { return opened_generations_.contains(name); }
   [[nodiscard]] const Root& get_root() const { return root_; }
   // Returns the root without the checkpoints that a full store may have released.
@@ -85,6 +92,7 @@ class StoreAuditor {
   history::PositionTimeline committed_positions_;
   history::PositionTimeline stored_positions_;
   std::set<GenerationName> opened_generations_;
+  std::function<std::vector<SharedBytes>(GenerationName)> take_early_batches_;
   std::map<Position, uint64_t> record_hashes_;
   std::map<Position, TimePoint> commit_times_;
   std::map<Position, uint64_t> send_times_ms_;

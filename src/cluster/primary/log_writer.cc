@@ -47,6 +47,11 @@ void LogWriter::advance_log() {
   request_batch();
 }
 
+void LogWriter::resume_batches() {
+  if (is_cut_requested_) advance_log();
+  state_changed_.notify_all();
+}
+
 void LogWriter::request_cut() {
   is_cut_requested_ = true;
   advance_log();
@@ -85,7 +90,7 @@ Task<> LogWriter::send_batches() {
 
 void LogWriter::send_next_batch() {
   SegmentHeader header{.previous_position = sent_position_,
-                       .ends_with_cut = std::exchange(is_cut_requested_, false),
+                       .ends_with_cut = appender_.get_limits().allows_cut && std::exchange(is_cut_requested_, false),
                        .time_ms = get_wall_time_ms()};
   SegmentBuilder builder = take_next_builder();
   if (!std::exchange(is_advance_requested_, false) && builder.get_record_count() == 0) {

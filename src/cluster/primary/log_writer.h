@@ -40,8 +40,8 @@ class LogWriter {
   // Has a batch added to the log even if it stays empty.
   void advance_log();
   // Called when the appender's limits may have changed.
-  void resume_batches() { state_changed_.notify_all(); }
-  // Ends the next batch with a checkpoint cut.
+  void resume_batches();
+  // Ends the next batch that may have one with a checkpoint cut.
   void request_cut();
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
 

@@ -9,40 +9,69 @@ namespace fstore {
 // The generation of `root`, which is stored at `location`.
 quorum::GenerationMembers get_generation_members(const Root& root, std::string_view location);
 
-// Commits batches on the members of one generation, and archives them in the store.
+// Commits batches on the members of a generation, and archives them in the store.
+//
+// An *overlap* replaces the generation without a pause. While the root may name the old or the new generation, each
+// batch goes to the new one first, and to the old one once two new members have it. It commits when two old members
+// have it too, so a successor finds it in either.
 class GenerationAppender {
  public:
   // `root` names the generation, and is known to be stored. The log ends at `position`. `callbacks` outlives it.
   GenerationAppender(const Replica& replica, Transport& transport, const Root& root, Position position,
                      AppenderCallbacks& callbacks);
 
+  // No batch ends with a cut during an overlap, since a checkpoint's BatchCursor refers to a single generation.
   AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records);
-  // Ends the generation's appends, and stores its batches whether or not the members have them.
+
+  // Returns the sequence of the new generation's first slot, once the store has all earlier slots. It does not resume
+  // if the log has been sealed.
+  Task<uint64_t> start_overlap(quorum::GenerationMembers members, uint64_t serial);
+  // The root is known to name the new generation.
+  void finish_overlap();
+  // The new generation during an overlap, and otherwise null.
+  [[nodiscard]] const quorum::GenerationMembers* find_new_members() const { return new_ ? &new_->members : nullptr; }
+
+  // Stores the batches that were appended before the call, whether or not the members have them.
   Task<> store_all_batches();
   // The root has stopped naming the generation after that, so no successor can omit any of its batches.
-  void commit_all_batches();
+  void commit_all_batches() { record_commits(batch_count_); }
 
-  [[nodiscard]] const quorum::GenerationMembers& get_members() const { return members_; }
-  [[nodiscard]] const quorum::GenerationWriter& get_writer() const { return writer_; }
+  [[nodiscard]] const quorum::GenerationMembers& get_members() const { return current_->members; }
+  [[nodiscard]] const quorum::GenerationWriter& get_writer() const { return current_->writer; }
   [[nodiscard]] const SegmentArchiver& get_archiver() const { return archiver_; }
   // The highest position that a node can have applied.
   [[nodiscard]] Position get_visible_position() const { return visible_position_; }
 
  private:
-  Task<bool> wait_for_commit(quorum::BatchIndex index);
-  void release_batches(quorum::BatchIndex batch_count);
-  void record_commits(quorum::BatchIndex batch_count);
+  struct Generation {
+    Generation(GenerationAppender& owner, quorum::GenerationMembers generation_members, uint64_t generation_serial);
 
+    // Includes the batches before its first one.
+    [[nodiscard]] uint64_t get_committed_count() const { return first_index + writer.get_committed_count(); }
+
+    const quorum::GenerationMembers members;
+    const uint64_t serial;
+    const uint64_t first_index;  // Among all batches of the appender.
+    quorum::GenerationWriter writer;
+  };
+
+  Task<bool> wait_for_commit(uint64_t index);
+  void release_batches(uint64_t batch_count);
+  void update_commits();
+  void record_commits(uint64_t batch_count);
+
+  Transport& transport_;
   const uint64_t database_id_;
-  const uint64_t serial_;
-  const quorum::GenerationMembers members_;
   AppenderCallbacks& callbacks_;
   SegmentArchiver archiver_;
-  quorum::GenerationWriter writer_;
   Position visible_position_;
   std::deque<Position> unreleased_positions_;  // The end of each of the last batches.
-  quorum::BatchIndex committed_count_ = 0;
+  uint64_t batch_count_ = 0;
+  uint64_t committed_count_ = 0;
   Signal committed_;
+  std::unique_ptr<Generation> current_;
+  std::unique_ptr<Generation> new_;       // Set during an overlap.
+  std::deque<SharedBytes> held_batches_;  // The last batches of `new_`, which `current_` has not been sent.
 };
 
 }  // namespace fstore

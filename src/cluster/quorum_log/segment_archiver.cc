@@ -55,7 +55,8 @@ void SegmentArchiver::release_batches(uint64_t batch_count) {
 Task<> SegmentArchiver::store_all_batches() {
   if (!entries_.empty()) close_segment();
   release_batches(batch_count_);
-  while (!entries_.empty()) co_await changed_.wait();
+  const uint64_t end_sequence = end_slot_.sequence;
+  while (end_slot_.sequence - entries_.size() < end_sequence) co_await changed_.wait();
 }
 
 std::optional<TimePoint> SegmentArchiver::find_oldest_batch_time() const {

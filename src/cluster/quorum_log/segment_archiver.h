@@ -29,8 +29,8 @@ class SegmentArchiver {
   LogSlot add_batch(const SegmentHeader& header, const SegmentBuilder& records);
   // The first `batch_count` batches may be stored.
   void release_batches(uint64_t batch_count);
-  // Releases all batches, and resumes once they are stored. It does not resume if the log has been sealed. No batch is
-  // added after the call.
+  // Releases all batches, and resumes once they are stored. It does not resume if the log has been sealed. The next
+  // batch starts a new slot, and is not waited for.
   Task<> store_all_batches();
 
   // Follows the slot of the last batch.

@@ -13,7 +13,8 @@ namespace fstore {
 namespace {
 
 // One batch is in flight while commits are faster than the spacing, which needs the fewest syncs.
-constexpr BatchLimits kGenerationLimits{8, 1ms};
+constexpr size_t kMaxBatchesInFlight = 8;
+constexpr Duration kBatchSpacing = 1ms;
 
 constexpr Duration kCheckInterval = 25ms;
 // Without two members that have made progress within this time, writes move elsewhere.
@@ -79,7 +80,8 @@ void SwitchingAppender::start_store_commits() {
 
 BatchLimits SwitchingAppender::get_limits() const {
   if (pause_time_) return {};
-  return generation_appender_ ? kGenerationLimits : store_appender_->get_limits();
+  if (!generation_appender_) return store_appender_->get_limits();
+  return {kMaxBatchesInFlight, kBatchSpacing, generation_appender_->find_new_members() == nullptr};
 }
 
 AppendedBatch SwitchingAppender::append_batch(SegmentHeader header, SegmentBuilder records) {
@@ -118,7 +120,20 @@ Task<bool> SwitchingAppender::wait_for_confirmation() {
 }
 
 // A successor commits only after it has sealed the generation that the root names, so two open members prove the term.
-// That holds until this node starts to replace the generation.
+// During an overlap, the root may name either of two generations.
+Task<bool> SwitchingAppender::confirm_generations(TimePoint deadline) {
+  TaskGroup tasks;
+  std::optional<Future<Status>> new_status;
+  if (const quorum::GenerationMembers* members = generation_appender_->find_new_members()) {
+    new_status = tasks.spawn(quorum::confirm_generation_is_open(links_, *members, deadline));
+  }
+  if (!co_await quorum::confirm_generation_is_open(links_, generation_appender_->get_members(), deadline)) {
+    co_return false;
+  }
+  if (!new_status) co_return true;
+  co_return (co_await *new_status).has_value();
+}
+
 Task<Result<bool>> SwitchingAppender::confirm_term() {
   if (store_appender_) {
     const std::shared_ptr<StoreAppender> appender = store_appender_;
@@ -129,9 +144,7 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
     const bool has_quorum =
         generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize;
     const TimePoint deadline = get_current_time() + (has_quorum ? kQuorumTimeout : kUrgentDescribeTimeout);
-    if (co_await quorum::confirm_generation_is_open(links_, generation_appender_->get_members(), deadline)) {
-      co_return true;
-    }
+    if (co_await confirm_generations(deadline)) co_return true;
   }
   const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots);
   co_return stored.map([&](const StoredRoot& current) { return current.root.term == next_slot_.term; });
@@ -220,7 +233,7 @@ Task<> SwitchingAppender::try_switch() {
                                                     is_urgent ? kUrgentDescribeTimeout : kDescribeTimeout);
   }
   if (!is_switch_useful(processes.size())) co_return;
-  // A switch cannot be undone, and pauses the writes until the store has answered.
+  // A switch cannot be undone, and may pause the writes until the store has answered.
   if (!pause_time_ && !co_await is_store_working()) co_return;
 
   if (!processes.empty()) opening_time_ = get_current_time() + opening_backoff_.take_delay(get_current_time());
@@ -228,7 +241,11 @@ Task<> SwitchingAppender::try_switch() {
   quorum::GenerationMembers members = co_await selector_.create_generation(
       {database_id, next_slot_.term, ++attempt_nonce_}, processes, is_urgent ? kUrgentCreateTimeout : kCreateTimeout);
   if (is_switch_useful(members.addresses.size()) && (!is_closing_ || members.addresses.empty())) {
-    co_await switch_generation(std::move(members));
+    if (generation_appender_ && !pause_time_ && !members.addresses.empty()) {
+      co_await switch_with_overlap(std::move(members));
+    } else {
+      co_await switch_with_pause(std::move(members));
+    }
   }
   ++attempt_nonce_;
 }
@@ -240,7 +257,23 @@ Task<bool> SwitchingAppender::is_store_working() {
   co_return now - generation_appender_->get_archiver().find_stall_time().value_or(now) < kStoreTimeout;
 }
 
-Task<> SwitchingAppender::switch_generation(quorum::GenerationMembers members) {
+Task<> SwitchingAppender::switch_with_overlap(quorum::GenerationMembers members) {
+  const TimePoint start_time = get_current_time();
+  LogGeneration generation{generation_.serial + 1, members.addresses, next_slot_.term, members.id.nonce};
+  generation.first_sequence = co_await generation_appender_->start_overlap(std::move(members), generation.serial);
+  const std::optional<Root> root = co_await store_generation(std::move(generation));
+  if (!root) {
+    if (!is_deposed()) co_await switch_with_pause({});
+    co_return;
+  }
+  record_rare_branch("generation replaced without a pause");
+  generation_appender_->finish_overlap();
+  spdlog::info("writes commit on the log nodes {} after an overlap of {} ms", fmt::join(root->generation.members, ", "),
+               to_milliseconds(get_current_time() - start_time));
+  finish_switch(*root);
+}
+
+Task<> SwitchingAppender::switch_with_pause(quorum::GenerationMembers members) {
   pause_time_ = pause_time_.value_or(get_current_time());
   if (generation_appender_) {
     co_await generation_appender_->store_all_batches();
@@ -255,24 +288,21 @@ Task<> SwitchingAppender::switch_generation(quorum::GenerationMembers members) {
   if (!members.addresses.empty()) {
     generation = {generation.serial, std::move(members.addresses), slot.term, members.id.nonce, slot.sequence};
   }
-  const std::optional<Root> root = co_await store_generation(generation);
+  std::optional<Root> root = co_await store_generation(generation);
+  if (!root) root = co_await store_generation({generation.serial});
   if (!root) co_return;
-  backup_.cancel_all();
-  backup_.spawn(back_up_root(*root));
 
   if (generation_appender_) generation_appender_->commit_all_batches();
   generation_appender_.reset();
   store_appender_.reset();
-  generation_ = root->generation;
   next_slot_ = slot;
   switch_batch_count_ = batch_count_;
-  ++switch_count_;
   const int64_t pause_ms = to_milliseconds(get_current_time() - *std::exchange(pause_time_, std::nullopt));
-  if (generation_.is_open()) {
+  if (root->generation.is_open()) {
     record_rare_branch("generation opened");
     generation_appender_ =
         std::make_shared<GenerationAppender>(replica_, transport_, *root, sent_position_, callbacks_);
-    spdlog::info("writes commit on the log nodes {} after a pause of {} ms", fmt::join(generation_.members, ", "),
+    spdlog::info("writes commit on the log nodes {} after a pause of {} ms", fmt::join(root->generation.members, ", "),
                  pause_ms);
   } else {
     record_rare_branch("generation closed");
@@ -282,6 +312,14 @@ Task<> SwitchingAppender::switch_generation(quorum::GenerationMembers members) {
                 "writes commit in the store after a pause of {} ms{}", pause_ms,
                 is_planned ? "" : ": fewer than two log nodes work");
   }
+  finish_switch(*root);
+}
+
+void SwitchingAppender::finish_switch(const Root& root) {
+  generation_ = root.generation;
+  ++switch_count_;
+  backup_.cancel_all();
+  backup_.spawn(back_up_root(root));
   switched_.notify_all();
   callbacks_.on_resume();
 }
@@ -296,8 +334,8 @@ Task<std::optional<Root>> SwitchingAppender::store_generation(LogGeneration gene
       return std::ranges::count(root.log_nodes.addresses, address) > 0;
     };
     // The tool that has removed a log node relies on it never becoming a member afterwards.
-    root.generation =
-        std::ranges::all_of(generation.members, is_configured) ? generation : LogGeneration{generation.serial};
+    if (!std::ranges::all_of(generation.members, is_configured)) break;
+    root.generation = generation;
     const Result<StoredRoot> stored = co_await replica_.roots.replace_root(std::move(current), std::move(root));
     if (stored) co_return stored->root;
     record_rare_branch("switch repeated after another update of the root");

@@ -12,8 +12,9 @@ namespace fstore {
 
 // Commits on the configured log nodes while two of them work, and in the store otherwise.
 //
-// Every change is a *switch*: it pauses the appends, waits until the store has all batches, and updates the root's
-// generation. That update proves that no other node has taken over, so a switch needs none of the old members.
+// Every change is a *switch*: it waits until the store has all earlier batches, and updates the root's generation. That
+// update proves that no other node has taken over, so a switch needs none of the old members. A switch from or to the
+// store pauses the appends. One between two generations is an overlap (see GenerationAppender), and does not.
 class SwitchingAppender final : public LogAppender {
  public:
   using StatusCallback = absl::AnyInvocable<void(LogStatus)>;
@@ -37,6 +38,7 @@ class SwitchingAppender final : public LogAppender {
   template <typename Appender>
   Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
   Task<bool> wait_for_confirmation();
+  Task<bool> confirm_generations(TimePoint deadline);
   void start_store_commits();
 
   [[nodiscard]] bool is_deposed() const { return replica_.roots.get_newest_root()->term != next_slot_.term; }
@@ -50,8 +52,10 @@ class SwitchingAppender final : public LogAppender {
   Task<> run_switches();
   Task<> try_switch();
   Task<bool> is_store_working();
-  Task<> switch_generation(quorum::GenerationMembers members);
-  // Returns the stored root, or nothing if another node has taken over.
+  Task<> switch_with_overlap(quorum::GenerationMembers members);
+  Task<> switch_with_pause(quorum::GenerationMembers members);
+  void finish_switch(const Root& root);
+  // Returns the stored root. Returns nothing if another node has taken over, or a member is no longer configured.
   Task<std::optional<Root>> store_generation(LogGeneration generation);
   [[nodiscard]] Task<> back_up_root(Root root) const;
 
@@ -73,13 +77,13 @@ class SwitchingAppender final : public LogAppender {
   std::shared_ptr<StoreAppender> store_appender_;
   std::shared_ptr<GenerationAppender> generation_appender_;
   LogGeneration generation_;  // In the last root that this node is known to have stored.
-  LogSlot next_slot_;         // Of the first batch after the last switch.
+  LogSlot next_slot_;         // Of the first batch after the last pause.
   Position sent_position_;
   uint64_t batch_count_ = 0;
-  uint64_t switch_batch_count_ = 0;  // At the last switch.
+  uint64_t switch_batch_count_ = 0;  // At the last pause.
   uint64_t uncommitted_count_ = 0;
   bool is_segment_open_ = false;         // The last batch is partial and has no cut.
-  std::optional<TimePoint> pause_time_;  // Set during a switch.
+  std::optional<TimePoint> pause_time_;  // Set during a switch that pauses the appends.
   bool is_closing_ = false;
 
   uint64_t attempt_nonce_;  // Of the generation that is being created.

@@ -53,6 +53,7 @@ struct SealRequest {
 struct BatchLimits {
   size_t max_in_flight_count = 0;
   Duration spacing{};  // Between the starts of batches that are not full, while another is in flight.
+  bool allows_cut = true;
 };
 
 struct AppendedBatch {
@@ -65,7 +66,7 @@ struct AppendedBatch {
 
 struct AppenderCallbacks {
   absl::AnyInvocable<void(Duration)> on_upload;  // With the duration of each write to the store.
-  Callback on_resume;                            // LogAppender::get_limits() allows batches again.
+  Callback on_resume;                            // LogAppender::get_limits() allows batches or cuts again.
   // These two are only for batches that commit before they are stored. The first precedes the commit of a cut that ends
   // before `sequence`. The second reports that the store has the slots before `sequence`, which end at `position`.
   absl::AnyInvocable<void(uint64_t sequence, BatchCursor cursor)> on_cut;

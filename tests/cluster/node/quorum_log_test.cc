@@ -82,6 +82,29 @@ class QuorumLogTest : public ClusterFixture {
     inject_fault(0, kPut, "log/", kFailRequest);
     write_rows(150);
   }
+  // Starts to replace log node 2 with log node 3, and holds the update of the root with `fault`.
+  void start_stalled_overlap(StoreFault fault) {
+    write_rows(5);
+    wait_for_checkpoint();
+    run_for(2s);
+    inject_fault(0, kPut, kRootKey, fault);
+    configure_log_nodes({0, 1, 3});
+    run_for(1s);
+  }
+  void expect_takeover_during_overlap() {
+    inject_fault(0, kPut, "log/", kFailRequest);
+    EXPECT_LT(write_rows(50), kStoreLatency / 4);
+    EXPECT_LT(time_command(1, {"ROW.GET", "t", make_key(0), "LATEST"}), kStoreLatency / 4);
+    EXPECT_EQ(get_branch_count("generation replaced without a pause"), 0);
+    get_node(0).pause();
+    wait_for_takeover(1);
+    for (const size_t index : {1, 2}) expect_all_rows(index);
+    get_store(0).add_fault_rule({});
+    get_node(0).resume();
+    const Future<Response> write = send_command(0, {"ROW.PUT", "t", "key", "lost"});
+    EXPECT_EQ(run_read(0, {"ROW.GET", "t", "key", "LATEST"}), "STALE");
+    EXPECT_NE(wait_for_reply(write).get_error_code(), "");
+  }
   void fail_store() {
     for (SimulatedNode& node : get_cluster().get_nodes()) node.get_store().add_fault_rule({});
   }
@@ -217,13 +240,12 @@ TEST_F(QuorumLogTest, NoSwitchStartsDuringAStoreOutage) {
   EXPECT_LT(write_rows(1000), kStoreLatency / 4);
 }
 
-TEST_F(QuorumLogTest, FailedMemberIsDroppedAndReadmittedWithShortPauses) {
+TEST_F(QuorumLogTest, FailedMemberIsDroppedAndReadmittedWithoutAPause) {
   get_log_node(0).lose_power();
-  EXPECT_LT(write_rows(100), kStoreLatency / 4);
-  EXPECT_LT(write_rows(400), 300ms);
+  EXPECT_LT(write_rows(500), kStoreLatency / 4);
   EXPECT_THAT(read_stored_root().generation.members, ElementsAre(get_log_node(1).address, get_log_node(2).address));
   get_log_node(0).start_process();
-  EXPECT_LT(write_rows(500), 300ms);
+  EXPECT_LT(write_rows(500), kStoreLatency / 4);
   EXPECT_THAT(read_stored_root().generation.members, SizeIs(3));
   for (const size_t index : {0, 1, 2}) expect_all_rows(index);
 }
@@ -231,9 +253,32 @@ TEST_F(QuorumLogTest, FailedMemberIsDroppedAndReadmittedWithShortPauses) {
 TEST_F(QuorumLogTest, SpareReplacesAFailedMember) {
   configure_log_nodes({0, 1, 2, 3});
   get_log_node(1).lose_power();
-  EXPECT_LT(write_rows(500), 300ms);
+  EXPECT_LT(write_rows(500), kStoreLatency / 4);
   EXPECT_THAT(read_stored_root().generation.members,
               testing::UnorderedElementsAre(get_log_node(0).address, get_log_node(2).address, get_log_node(3).address));
+}
+
+TEST_F(QuorumLogTest, TakeoverFindsTheWritesOfAnOverlapInTheOldGeneration) {
+  start_stalled_overlap(kHoldRequest);
+  EXPECT_THAT(read_stored_root().generation.members, testing::Contains(get_log_node(2).address));
+  expect_takeover_during_overlap();
+}
+
+TEST_F(QuorumLogTest, TakeoverFindsTheWritesOfAnOverlapInTheNewGeneration) {
+  start_stalled_overlap(kHoldResponse);
+  EXPECT_THAT(read_stored_root().generation.members, testing::Contains(get_log_node(3).address));
+  expect_takeover_during_overlap();
+}
+
+TEST_F(QuorumLogTest, OverlapIsAbandonedIfANewMemberIsRemoved) {
+  start_stalled_overlap(kFailRequest);
+  write_rows(20);
+  configure_log_nodes({0, 1, 2});
+  remove_faults(0);
+  write_rows(300);
+  EXPECT_EQ(get_branch_count("generation closed"), 1);
+  EXPECT_THAT(read_stored_root().generation.members, testing::Contains(get_log_node(2).address));
+  for (const size_t index : {0, 1, 2}) expect_all_rows(index);
 }
 
 TEST_F(QuorumLogTest, WritesMoveToTheStoreWithoutAQuorum) {

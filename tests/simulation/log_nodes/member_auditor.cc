@@ -15,10 +15,13 @@ MemberAuditor::MemberAuditor(Cluster& cluster, StoreAuditor& store) : cluster_(c
   for (SimulatedLogNode& node : cluster.get_log_nodes()) {
     node.observe_message = std::bind_front(&MemberAuditor::observe_message, this, node.address);
   }
+  store_.set_early_batch_source(
+      [this](GenerationName name) { return std::exchange(generations_[name].early_batches, {}); });
 }
 
 MemberAuditor::~MemberAuditor() {
   for (SimulatedLogNode& node : cluster_.get_log_nodes()) node.observe_message = nullptr;
+  store_.set_early_batch_source(nullptr);
 }
 
 bool MemberAuditor::is_in_root(GenerationName name) const {
@@ -59,7 +62,8 @@ void MemberAuditor::observe(const std::string& address, const quorum::Append& re
   const GenerationName name = get_name(request.generation);
   Generation& generation = generations_[name];
   if (request.index == generation.batches.size()) generation.batches.push_back(share_bytes(std::string(request.batch)));
-  if (!store_.was_generation_opened(name)) {
+  // Only a generation that replaces another of its term gets batches before the root names it.
+  if (!store_.has_opened_generation_in(name.term)) {
     store_.get_verdict().report_violation("batch-order", "{} gets a batch of generation {}, which no root has named",
                                           address, request.generation.to_string());
   } else if (request.index < generation.batches.size() && *generation.batches[request.index] != request.batch) {
@@ -113,7 +117,12 @@ void MemberAuditor::observe(const std::string& address, const quorum::StateReply
   while (std::cmp_greater_equal(std::ranges::count_if(generation.synced_counts, has_next_batch), quorum::kQuorumSize)) {
     spdlog::debug("batch {} of generation {} is on two members", generation.committed_count, state.id.to_string());
     record_rare_branch("batch committed on log nodes");
-    store_.commit_batch(generation.batches.at(generation.committed_count++), is_in_root(get_name(state.id)));
+    const SharedBytes& batch = generation.batches.at(generation.committed_count++);
+    if (store_.was_generation_opened(get_name(state.id))) {
+      store_.commit_batch(batch, is_in_root(get_name(state.id)));
+    } else {
+      generation.early_batches.push_back(batch);
+    }
   }
 }
 

@@ -6,7 +6,8 @@
 namespace fstore::simulation {
 
 // Observes the messages of all log nodes. A batch is committed at the instant when a second member reports it as
-// synced, whether or not the primary ever learns of that. The StoreAuditor then adds it to the model.
+// synced, whether or not the primary ever learns of that, but not before the root names its generation. The
+// StoreAuditor then adds it to the model.
 class MemberAuditor {
  public:
   struct RecordedRequest {
@@ -28,6 +29,7 @@ class MemberAuditor {
     std::vector<SharedBytes> batches;
     std::map<std::string, quorum::BatchIndex> synced_counts;  // Has every member that was asked to create it.
     quorum::BatchIndex committed_count = 0;
+    std::vector<SharedBytes> early_batches;                    // On two members before the root names the generation.
     std::map<std::string, quorum::GenerationStatus> statuses;  // The last that each member has reported.
     std::string damaged_address;
     bool is_deleted = false;
