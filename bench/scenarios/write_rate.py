@@ -3,7 +3,8 @@
 from bench.scenario import Phases, Scenario
 from bench.settings import LOG_NODE_COUNT, MIB, Metrics, Options
 from bench.summary import format_metrics
-from bench.systems import System
+from bench.systems import Fstore, System
+from bench.usage import compute_usage, sample_usage
 from bench.workload import measure_workload
 
 INTERVAL_COUNT = 6
@@ -15,7 +16,13 @@ def measure_write_rate(system: System) -> Phases:
     settings = system.settings
     intervals: list[Metrics] = []
 
+    primary_samples = [sample_usage(system.primary.popen.pid)] if isinstance(system, Fstore) else []
+
     def record_interval(metrics: Metrics) -> None:
+        if isinstance(system, Fstore):
+            primary_samples.append(sample_usage(system.primary.popen.pid))
+            usage = compute_usage(primary_samples[-2], primary_samples[-1], settings.cpus.primary)
+            metrics["primary_thread_cores"] = usage["thread_cores"]
         intervals.append(metrics)
         print(format_metrics(f"{system.name} {metrics['second']} s", metrics), flush=True)
 
