@@ -156,7 +156,7 @@ MUTATIONS: dict[str, list[Edit]] = {
             "std::min(max_count, co_await count)",
         )
     ],
-    "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(*root));", "")],
+    "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(root));", "")],
     "quorum-later-generation": [
         Edit("quorum/client/generation_lifecycle.cc", "id.term > term", "term == 0"),
         Edit(SWITCHES, " || is_deposed();", ";"),
