@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from harness.log_node import GenerationClient, MessageType
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
@@ -170,6 +171,30 @@ def test_repair_of_the_root_finds_the_writes_on_the_log_nodes(cluster, lost_coun
     damage_object(cluster, "root")
     assert "adds the later writes of the log nodes" in repair_database(cluster, loses_data=lost_count == 2)
     assert scan_orders(cluster.start_primary()) == [b"stored", SECRET]
+
+
+def test_repair_of_the_root_ignores_a_generation_whose_overlap_has_not_finished(cluster):
+    """The new generation has only the last write, and the store lacks the one before it."""
+    primary, writer = start_database(cluster)
+    cluster.page_store.set_faults(FAIL_SEGMENTS)
+    for key in "234":
+        writer.write("ROW.PUT", "orders", key, key)
+        time.sleep(0.3)  # The next write starts another segment.
+    primary.kill()
+    cluster.page_store.set_faults()
+    for node in cluster.log_nodes:
+        state = dict(field.split("=") for field in node.get_info()["generation0"].split(","))
+        old_id = [
+            int(state[name], 10 if name == "term" else 16) for name in ("database_id", "term", "nonce", "address_hash")
+        ]
+        old_generation = GenerationClient(node.connect(), old_id)
+        batches = old_generation.send_request(MessageType.READ, int(state["first_index"])).batches
+        new_generation = GenerationClient(node.connect(), [*old_id[:2], old_id[2] + 2, old_id[3]])
+        new_generation.create_generation()
+        new_generation.append_batch(0, batches[-1])
+    damage_object(cluster, "root")
+    repair_database(cluster)
+    assert scan_orders(cluster.start_primary()) == [b"stored", b"2", b"3", b"4"]
 
 
 def test_repair_of_a_manifest_keeps_the_writes_on_the_log_nodes(cluster):

@@ -2,6 +2,7 @@
 
 import io
 import struct
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -43,11 +44,11 @@ def read_integer(payload: io.BytesIO) -> int:
 class GenerationClient:
     """Sends the requests for one generation on a connection that has logged in."""
 
-    GENERATION_ID = (1, 2, 3, 4)
-
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, generation_id: Sequence[int] = (1, 2, 3, 4)) -> None:
+        """`generation_id` has the database's id, the term, the nonce and the hash of the member's address."""
         assert client.call("REPLICATE") == "OK"
         self.client = client
+        self.generation_id = generation_id
 
     def send_message(self, message_type: MessageType, *fields: int | bytes) -> None:
         envelope = append_checksum(b"FSTR\1" + bytes([message_type]) + b"".join(map(encode_field, fields)))
@@ -66,7 +67,7 @@ class GenerationClient:
         return GenerationState(["unknown", "open", "sealed", "restarted"][status], first_index, end_index, batches)
 
     def send_request(self, message_type: MessageType, argument: int = 0) -> GenerationState:
-        self.send_message(message_type, 1, *self.GENERATION_ID, argument)
+        self.send_message(message_type, 1, *self.generation_id, argument)
         return self.receive_state()
 
     def create_generation(self) -> None:
@@ -76,7 +77,7 @@ class GenerationClient:
         assert self.send_request(MessageType.CREATE, process_id).status == "open"
 
     def send_batch(self, index: int, batch: bytes) -> None:
-        self.send_message(MessageType.APPEND, *self.GENERATION_ID, index, batch)
+        self.send_message(MessageType.APPEND, *self.generation_id, index, batch)
 
     def append_batch(self, index: int, batch: bytes) -> None:
         self.send_batch(index, batch)

@@ -10,6 +10,7 @@
 #include "admin/cli/options.h"
 #include "admin/repair/segment_rebuilder.h"
 #include "admin/repair/surviving_generation.h"
+#include "admin/repair/unfinished_overlap.h"
 #include "admin/status/cluster_prober.h"
 #include "server/connection/socket_transport.h"
 #include "storage/metadata/stored_nodes.h"
@@ -125,8 +126,17 @@ class RepairCommand {
     const Result<client::Connector> connector = client::Connector::create(options_.client);
     FSTORE_RETURN_IF_ERROR(connector);
     const std::vector<std::string> addresses = list_log_node_addresses(plan->newest_root, store_.get_location());
-    repair::plan_generation(fetch_log_node_infos(addresses, options_.timeout, *connector), store_.get_location(),
-                            *plan);
+    Result<LogNodeInfos> infos = fetch_log_node_infos(addresses, options_.timeout, *connector);
+    if (!plan->is_root_current && !plan->truncates_log() && !addresses.empty()) {
+      infos = NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
+        SocketTransport transport(security.get());
+        const uint64_t database_id = plan->newest_root.get_public_id(store_.get_location());
+        return runner_.run_task(repair::remove_unfinished_overlaps(
+            transport, *infos, database_id, plan->state.log.end_slot.sequence, options_.timeout));
+      });
+      FSTORE_RETURN_IF_ERROR(infos);
+    }
+    repair::plan_generation(*infos, store_.get_location(), *plan);
     return plan;
   }
 
