@@ -99,7 +99,7 @@ install_client_tools() {
   command -v npm >/dev/null || install_packages node
   unpack_debian_tool prometheus /usr/bin/promtool
   unpack_debian_tool haproxy /usr/sbin/haproxy
-  install_conda_tool valkey-server valkey-server=9.1.0 || true
+  install_conda_tool valkey-server valkey-server=9.1 || true
   # Debian's Django has no Redis backend. The tests find this environment's Python beside django-admin.
   install_conda_tool django-admin python=3.12 django=6.0.3 flask-caching=2.3.1 flask-session=0.8.0 redis-py=7.4.0 || true
 }

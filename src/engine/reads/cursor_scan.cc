@@ -13,8 +13,15 @@ uint64_t ScanCursors::compute_cursor(TableId table, std::string_view key) {
 uint64_t ScanCursors::add_key(TableId table, std::string_view key) {
   const uint64_t cursor = compute_cursor(table, key);
   const std::scoped_lock lock(mutex_);
-  keys_[cursor % keys_.size()] = key;
+  const auto index = static_cast<uint16_t>(cursor % keys_.size());
+  keys_[index] = key;
+  recent_indexes_[table % recent_indexes_.size()] = index;
   return cursor;
+}
+
+std::string ScanCursors::get_recent_key(TableId table) {
+  const std::scoped_lock lock(mutex_);
+  return keys_[recent_indexes_[table % recent_indexes_.size()]];
 }
 
 std::optional<std::string> ScanCursors::find_key(TableId table, uint64_t cursor) {
@@ -26,8 +33,9 @@ std::optional<std::string> ScanCursors::find_key(TableId table, uint64_t cursor)
 CursorScan::CursorScan(const ReadRequest& request, TableId table) : table_(table), remaining_count_(request.limit) {
   range_.intersect_with_prefix(get_literal_prefix(request.pattern));
   const std::optional<std::string> key = request.cursor != 0 ? request.cursors->find_key(table, request.cursor) : "";
-  is_searching_ = !key;
-  start_scan(key.value_or(""));
+  // An iteration that alternates between nodes is only a few steps past this node's last cursor.
+  is_searching_ = has_skipped_keys_ = !key;
+  start_scan(key ? *key : request.cursors->get_recent_key(table));
 }
 
 void CursorScan::start_scan(std::string_view first_key) {
@@ -57,7 +65,7 @@ TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snap
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   const TableScan::Progress progress = scan_->run_slice(snapshot, trees, loader, budget_bytes, examine_key);
   if (!restart_key && !(is_searching_ && progress == TableScan::Progress::kFinished)) return progress;
-  is_searching_ = false;
+  is_searching_ = !restart_key && std::exchange(has_skipped_keys_, false);
   start_scan(restart_key.value_or(""));
   return TableScan::Progress::kBudgetExhausted;
 }

@@ -22,10 +22,13 @@ class ScanCursors {
   // Returns its cursor.
   uint64_t add_key(TableId table, std::string_view key);
   std::optional<std::string> find_key(TableId table, uint64_t cursor);
+  // The last one that was added for `table`, or any other.
+  std::string get_recent_key(TableId table);
 
  private:
   std::mutex mutex_;
-  std::array<std::string, 2048> keys_;  // By the cursor, modulo the size.
+  std::array<std::string, 2048> keys_;          // By the cursor, modulo the size.
+  std::array<uint16_t, 256> recent_indexes_{};  // Into `keys_`, by the table modulo the size.
 };
 
 // Examines up to `limit` keys in order, starting at a cursor, and returns those that match the pattern.
@@ -54,6 +57,7 @@ class CursorScan {
   KeyRange range_;  // Of the keys that can match.
   size_t remaining_count_;
   bool is_searching_ = false;
+  bool has_skipped_keys_ = false;  // The search has begun at a recent key.
   size_t visited_count_ = 0;
   size_t read_ahead_bytes_ = 0;
   uint64_t next_cursor_ = 0;

@@ -152,6 +152,17 @@ std::string format_router_info(const RouterContext& context, Arguments selection
       text += fmt::format("{}:{:.0f}\r\n", metric.name.substr(kMetricPrefix.size()), *value);
     }
   }
+  if (start_section("Stats")) {
+    uint64_t command_count = 0;
+    size_t buffer_bytes = 0;
+    for (const RouterCounters& counters : context.process.counters) {
+      command_count += counters.reads.get_value() + counters.writes.get_value();
+      buffer_bytes += counters.buffer_bytes;
+    }
+    for (const InfoField& field : describe_redis_statistics(command_count, context.process.next_client_id - 1).fields)
+      text += fmt::format("{}:{}\r\n", field.name, field.value);
+    text += fmt::format("used_memory:{}\r\n", buffer_bytes);
+  }
   if (start_section("Nodes")) {
     for (const auto& node : context.directory.get_backends()) {
       text += fmt::format("node{}:state={},weight={:.3f},outstanding={},address={}\r\n", node->index,

@@ -39,10 +39,14 @@ InfoSection describe_tenant_rule(const TenantRule& rule) {
                      {"tenant_depth", std::to_string(rule.depth)}}};
 }
 
-PartialInfo format_partial_info(ServerState& context, const Selection& selection) {
+PartialInfo format_partial_info(SessionContext& context, const Selection& selection) {
   PartialInfo info;
   std::vector<InfoSection> sections = collect_info(context);
   sections.push_back(describe_tenant_rule(context.node.get_tenants().get_rule()));
+  uint64_t command_count = 0;
+  for (const WorkerCounters& counters : context.counters)
+    command_count += counters.reads.get_value() + counters.writes.get_value();
+  sections.push_back(describe_redis_statistics(command_count, context.next_client_id - 1));
   add_redis_fields(get_topology(context), is_selected("Server", selection), sections);
   for (const InfoSection& section : sections) {
     if (!is_selected(section.name, selection)) continue;

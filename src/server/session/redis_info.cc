@@ -38,6 +38,15 @@ Fields describe_replica(const NodeCondition& condition) {
 
 }  // namespace
 
+InfoSection describe_redis_statistics(uint64_t command_count, uint64_t connection_count) {
+  return {.name = "Stats",
+          .fields = {{"total_commands_processed", std::to_string(command_count)},
+                     {"total_connections_received", std::to_string(connection_count)},
+                     {"blocked_clients", "0"},
+                     {"rdb_bgsave_in_progress", "0"},
+                     {"aof_rewrite_in_progress", "0"}}};
+}
+
 void add_redis_fields(const Topology& topology, bool has_server_section, std::vector<InfoSection>& sections) {
   const NodeCondition condition = get_redis_condition(topology);
   get_fields("Server", sections).emplace_back("redis_version", std::string(kRedisVersion));
