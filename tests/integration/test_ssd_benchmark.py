@@ -106,6 +106,12 @@ def test_scenario_reports_its_figure(cluster, pytestconfig, command, figure):
     assert min(run[figure] for run in runs.values()) > 0
 
 
+def test_feed_scenario_reports_the_rows_of_its_consumers(cluster, pytestconfig):
+    runs = run_benchmark(cluster, pytestconfig, "feed", "--consumers", 20, "--phases", "catch-up", "following")
+    assert runs["fstore", "catch-up"]["feed_rows_per_s"] > 0
+    assert runs["fstore", "following"]["feed_rows_per_s"] > 0
+
+
 def test_delay_proxy_adds_its_round_trip_time(cluster, pytestconfig):
     [run] = run_benchmark(cluster, pytestconfig, "commit", "--systems", "roofline", "--round-trip-us", 20_000).values()
     assert run["round_trip_p50_ms"] >= 20

@@ -13,9 +13,16 @@ namespace {
 
 constexpr size_t kMaxStreamCount = 8;
 constexpr size_t kDecodedAheadBytes = ChangeWindow::kMaxBatchBytes + ChangeWindow::kMaxBatchBytes / 2;
-// Of all streams. A busy log has 80 segments a second, and the slowest GETs from S3 take 0.2 s.
-constexpr size_t kMaxReadAheadCount = 256;
-constexpr size_t kOrdinarySegmentBytes = 256 * kKiB;
+// Of all streams. A busy log has 80 segments a second, and the slowest GETs from S3 take 0.3 s.
+constexpr size_t kMaxReadAheadCount = 512;
+// If segments suddenly grow, the read-ahead takes at most four times its budget.
+constexpr size_t kMinBudgetPerSegmentBytes = 64 * kKiB;
+constexpr size_t kOrdinarySegmentBytes = 4 * kMinBudgetPerSegmentBytes;
+// All streams together read this much, plus a multiple of what the node applies meanwhile, so that each can catch up.
+// Without a limit, one consumer takes more than a CPU from the readers. See journal/change-feed.md.
+constexpr double kBaseBytesPerSecond = 64 * kMiB;
+constexpr double kBytesPerAppliedByte = 4;
+constexpr double kMaxBurstBytes = 4 * kMiB;
 constexpr Duration kStreamIdleTimeout = 15s;
 constexpr Duration kPollInterval = 50ms;
 constexpr uint64_t kSegmentsPerResumePoint = 128;
@@ -168,12 +175,23 @@ Task<> HistoryStreams::run_stream(Stream& stream, LogSlot slot) {
       stream.wakeup_position = UINT64_MAX;
       stream.progress.notify_all();
     }
-    co_await yield_to_executor();
+    co_await sleep_for(charge_read(segment->bytes->size()));
   }
 }
 
+Duration HistoryStreams::charge_read(size_t byte_count) {
+  using Seconds = std::chrono::duration<double>;
+  const TimePoint now = get_current_time();
+  const uint64_t applied_bytes = engine_.get_applied_log_bytes();
+  credit_bytes_ += Seconds(now - std::exchange(credit_time_, now)).count() * kBaseBytesPerSecond;
+  credit_bytes_ +=
+      static_cast<double>(applied_bytes - std::exchange(credited_log_bytes_, applied_bytes)) * kBytesPerAppliedByte;
+  credit_bytes_ = std::min(credit_bytes_, kMaxBurstBytes) - static_cast<double>(byte_count);
+  return std::chrono::duration_cast<Duration>(Seconds(std::max(-credit_bytes_, 0.0) / kBaseBytesPerSecond));
+}
+
 ReadAheadOptions HistoryStreams::get_read_ahead_options() const {
-  return {.max_count = kMaxReadAheadCount / streams_.size(),
+  return {.max_count = std::min(kMaxReadAheadCount, read_ahead_bytes_ / kMinBudgetPerSegmentBytes) / streams_.size(),
           .max_bytes = read_ahead_bytes_ / streams_.size(),
           .ordinary_segment_bytes = kOrdinarySegmentBytes,
           .priority = Priority::kBackground};

@@ -57,12 +57,17 @@ class HistoryStreams {
   Task<> run_from_catalog(Stream& stream, Root checkpoint_root);
   Task<> run_stream(Stream& stream, LogSlot slot);
   [[nodiscard]] ReadAheadOptions get_read_ahead_options() const;
+  // Returns for how long the stream has to pause.
+  Duration charge_read(size_t byte_count);
   void add_resume_point(const Stream& stream, LogSlot next_slot);
 
   ObjectStore& store_;
   RootTracker& roots_;
   Engine& engine_;
   size_t read_ahead_bytes_;
+  double credit_bytes_ = 0;
+  TimePoint credit_time_ = kDistantPast;
+  uint64_t credited_log_bytes_ = 0;
   AdoptedCheckpoints checkpoints_;
   std::map<Position, ResumePoint> resume_points_;
   std::list<Stream> streams_;

@@ -11,10 +11,12 @@ namespace {
 constexpr auto kKindNames =
     std::to_array<std::string_view>({"put", "del", "expire", "create", "drop", "rename", "import"});
 constexpr size_t kReplyHeaderBytes = 64;
-// A long wait consists of several requests to the feed, so it soon ends after its client has gone or lost its rights.
-constexpr Duration kMaxWaitStep = 1s;
 // A node with an older proof of freshness may be cut off. It ends long waits, so that consumers can move to another.
 constexpr Duration kMaxWaitingStaleness = 2s;
+
+// A long wait consists of several requests to the feed, so it soon ends after its client has gone or lost its rights.
+// Their length differs between clients, or consumers that have connected together would always wake together.
+Duration get_wait_step(ClientId client) { return 1s + std::chrono::microseconds(client * 7919 % 500'000); }
 
 // Returns the prefixes of the tables that start with `prefix` and are `readable`, in byte order.
 std::vector<std::string> intersect_prefixes(const PrefixSet& readable, std::string_view prefix) {
@@ -50,7 +52,8 @@ class LogRead {
     for (Position cursor = request_.cursor;;) {
       const TimePoint wait_deadline = start_time_ + reads.limit_wait_timeout(request_.timeout);
       const FeedBatch batch = co_await worker_.context.node.read_changes(
-          {cursor, prefixes_, request_.limit, std::min(wait_deadline, get_current_time() + kMaxWaitStep)});
+          {cursor, prefixes_, request_.limit,
+           std::min(wait_deadline, get_current_time() + get_wait_step(session_.client))});
       const TimePoint now = get_current_time();
       if (batch.next_cursor != cursor || batch.is_at_end) progress_time_ = now;
       const bool is_final = is_final_batch(batch, now >= wait_deadline || is_node_stale(now), now);
