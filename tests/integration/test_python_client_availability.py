@@ -87,10 +87,10 @@ def test_range_read_leaves_a_connection_that_the_network_drops_during_the_read(c
         discard_incoming_packets(connection._connection._sock)
         writer.write("ROW.PUT", "table", "key", "value")  # The read waits for this position.
         wait_for_reply(connection)
-        pytest.fail("the read waited for MAX_RANGE_READ_S")
+        pytest.fail("the read waited for MAX_LONG_READ_S")
 
     monkeypatch.setattr(fstore.node.Connection, "_wait_for_reply", drop_connection_and_wait)
-    monkeypatch.setattr(fstore.node, "MAX_RANGE_READ_S", TIMEOUT_S)
+    monkeypatch.setattr(fstore.node, "MAX_LONG_READ_S", TIMEOUT_S)
     with fstore.Client(primary.address, wait=2, read_timeout=1, retry_timeout=TIMEOUT_S) as client:
         assert client.create_session(str(position + 1)).count_rows("table") == 1
 

@@ -5,6 +5,7 @@ from fstore.commands import Data, Row
 from fstore.errors import (
     AuthenticationError,
     ConflictError,
+    CursorExpiredError,
     DivergedError,
     Error,
     IndeterminateError,
@@ -16,12 +17,16 @@ from fstore.errors import (
     TableExistsError,
     UnavailableError,
 )
+from fstore.feed import Change, ChangeBatch, Record
 from fstore.session import Session, Snapshot, Transaction
 
 __all__ = [
     "AuthenticationError",
+    "Change",
+    "ChangeBatch",
     "Client",
     "ConflictError",
+    "CursorExpiredError",
     "Data",
     "DivergedError",
     "Error",
@@ -29,6 +34,7 @@ __all__ = [
     "NoPermissionError",
     "NoTableError",
     "PositionError",
+    "Record",
     "RequestError",
     "Row",
     "Session",

@@ -41,8 +41,12 @@ class SnapshotLostError(Error):
     """The snapshot has expired, ended or exceeded `max_staleness`, or its connection has broken."""
 
 
+class CursorExpiredError(Error):
+    """The changes after the cursor have left the history, or a purge has erased some. Load the tables again."""
+
+
 class DivergedError(Error):
-    """The session has seen a write that this copy of the database lacks. Only a new session can go on."""
+    """This copy of the database lacks a write that the session or the cursor has seen. Start a new session."""
 
 
 class AuthenticationError(Error):

@@ -11,7 +11,7 @@ from typing import Any
 
 import redis
 
-from fstore.commands import Command
+from fstore.commands import Command, Data
 from fstore.errors import AuthenticationError, DisconnectedError, Error, RefusalError, UnavailableError, convert_error
 
 CHECK_INTERVAL_S = 1.0
@@ -29,9 +29,10 @@ NODE_ERRORS = (UnavailableError, AuthenticationError)
 
 INFO_COMMAND: Command = ("INFO", "server", "snapshot")
 
-# These can wait for many store requests. Their timeout is MAX_RANGE_READ_S while the node answers other requests.
-RANGE_READS = ("ROW.COUNT", "ROW.SCAN")
-MAX_RANGE_READ_S = 600.0
+# These can wait for many store requests, or for a change.
+# Their timeout is MAX_LONG_READ_S while the node answers other requests.
+LONG_READS = ("LOG.READ", "ROW.COUNT", "ROW.SCAN")
+MAX_LONG_READ_S = 600.0
 KEEPALIVE_PROBE_COUNT = 3
 
 # Commands sent before their replies are read. A server stops receiving from a client that leaves too many unread.
@@ -47,7 +48,7 @@ def parse_address(address: str) -> tuple[str, int]:
 
 def make_reader_options(timeout_s: float) -> dict[str, Any]:
     """For redis-py. Only TCP keepalive can tell a long range read from a connection that the network has dropped."""
-    interval_s = math.ceil(min(timeout_s, MAX_RANGE_READ_S) / KEEPALIVE_PROBE_COUNT)
+    interval_s = math.ceil(min(timeout_s, MAX_LONG_READ_S) / KEEPALIVE_PROBE_COUNT)
     values = {"TCP_KEEPIDLE": interval_s, "TCP_KEEPINTVL": interval_s, "TCP_KEEPCNT": KEEPALIVE_PROBE_COUNT}
     options = {getattr(socket, name): value for name, value in values.items() if hasattr(socket, name)}
     return {"socket_timeout": timeout_s, "socket_keepalive": True, "socket_keepalive_options": options}
@@ -92,7 +93,7 @@ class Connection:
     def execute(self, commands: Sequence[Command]) -> Any:
         """Pipelines `commands`. Returns the last reply, or raises the first error."""
         connection = self._connection
-        if commands[0][0] in RANGE_READS:
+        if commands[0][0] in LONG_READS:
             commands = [("PING",), *commands]  # Its reply shows that the connection has carried the request.
         batches = [
             commands[index : index + MAX_BATCH_COMMAND_COUNT]
@@ -112,7 +113,7 @@ class Connection:
             for batch, request in zip(batches, requests, strict=True):
                 connection.send_packed_command(request)
                 for command in batch:
-                    if command[0] in RANGE_READS:
+                    if command[0] in LONG_READS:
                         self._wait_for_reply()
                     try:
                         reply = connection.read_response()
@@ -133,7 +134,7 @@ class Connection:
         return reply
 
     def _wait_for_reply(self) -> None:
-        deadline = time.monotonic() + MAX_RANGE_READ_S
+        deadline = time.monotonic() + MAX_LONG_READ_S
         while not self._connection.can_read(self._connection.socket_timeout / 4) and time.monotonic() < deadline:
             self._probe_node()
 
@@ -185,6 +186,14 @@ class Pool:
             if connection.process_id == os.getpid() and not (detects_closure and connection.is_closed_by_node()):
                 return connection
             connection.close()  # After a fork, this leaves the parent's socket open.
+
+    def execute_wait(self, command: Command) -> Any:
+        """As execute(), but a late reply does not count as overdue."""
+        connection = self.acquire()
+        try:
+            return connection.execute([command])
+        finally:
+            self.release(connection)
 
     def _open_connection(self) -> Connection:
         """Another database may have got the address since the last connection."""
@@ -301,8 +310,14 @@ class Node:
 
         Each overdue reply adds one, so that a paused or slow node blocks only a few threads.
         """
-        overdue_count = self.read_pool.count_overdue_replies(OVERDUE_READ_S)
-        return FAILED_NODE_RANK * (not self.is_healthy) + 2 * self.is_primary + (not self.is_ready) + overdue_count
+        return self._get_state_rank() + self.read_pool.count_overdue_replies(OVERDUE_READ_S)
+
+    def get_feed_rank(self, prefix: Data) -> tuple[int, ...]:
+        """The reads of one `prefix` stay on one node, which reads the log ahead, unless that may be cut off."""
+        return (not self.is_healthy, self.is_stale, self._get_state_rank(), hash((self.address, prefix)))
+
+    def _get_state_rank(self) -> int:
+        return FAILED_NODE_RANK * (not self.is_healthy) + 2 * self.is_primary + (not self.is_ready)
 
     def close_idle_connections(self) -> None:
         self.read_pool.close_idle_connections()

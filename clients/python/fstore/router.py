@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from fstore.commands import Command
+from fstore.commands import Command, Data
 from fstore.errors import (
     AuthenticationError,
     DisconnectedError,
@@ -59,12 +59,12 @@ class Router:
         self._primary: Node | None = None
         self._read_counter = itertools.count(random.randrange(1 << 16))
 
-    def route_read(self, read: Callable[[Node], T]) -> T:
-        """Calls `read` with one node after another until it is not refused."""
+    def route_read(self, read: Callable[[Node], T], feed_prefix: Data | None = None) -> T:
+        """Calls `read` with one node after another until it is not refused. `feed_prefix` is that of a LOG.READ."""
         retry = Retry(self.retry_timeout_s)
         while True:
             refusals: list[tuple[Node, float]] = []
-            for node in self._iterate_read_nodes(retry):
+            for node in self._iterate_read_nodes(retry, feed_prefix):
                 start_time = time.monotonic()
                 try:
                     result = read(node)
@@ -85,16 +85,19 @@ class Router:
                 return result
             retry.wait()
 
-    def _iterate_read_nodes(self, retry: Retry) -> Iterator[Node]:
+    def _iterate_read_nodes(self, retry: Retry, feed_prefix: Data | None) -> Iterator[Node]:
         """Yields the nodes by rank, starting round-robin within the lowest. Checks at most one node's state."""
         nodes = self._read_nodes
         turn = next(self._read_counter)
         node = nodes[turn % len(nodes)]
         if time.monotonic() >= node.next_check_time and not self._check_node(node, retry):
             nodes = [other for other in nodes if other is not node]
-        elif node.get_read_rank() == 0:
+        elif feed_prefix is None and node.get_read_rank() == 0:
             yield node
             nodes = [other for other in nodes if other is not node]
+        if feed_prefix is not None:
+            yield from sorted(nodes, key=lambda other: other.get_feed_rank(feed_prefix))
+            return
         # A random order spreads the share of a node that gets no reads over all the others.
         yield from sorted(nodes, key=lambda other: other.get_read_rank() + random.random())
 

@@ -6,13 +6,23 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from fstore.commands import Command, Reader, Writer
-from fstore.errors import DisconnectedError, Error, PositionError, RefusalError, RequestError, SnapshotLostError
-from fstore.node import Connection, Node
+from fstore.commands import Command, Data, Reader, Writer
+from fstore.errors import (
+    CursorExpiredError,
+    DisconnectedError,
+    Error,
+    PositionError,
+    RefusalError,
+    RequestError,
+    SnapshotLostError,
+)
+from fstore.feed import ChangeBatch, parse_change_batch
+from fstore.node import MAX_LONG_READ_S, Connection, Node
 from fstore.router import Retry, Router
 
 # A proof of freshness takes a request to the store, even on a node that has nothing to catch up on.
 MIN_PROOF_WAIT_MS = 250
+MAX_FEED_WAIT_S = 300.0
 
 
 class Transaction(Writer[None]):
@@ -145,6 +155,43 @@ class Session(Reader, Writer[int]):
             yield snapshot
         finally:
             snapshot._close()
+
+    def read_changes(self, cursor: int, *, prefix: Data = b"", limit: int = 1000, wait: float = 1.0) -> ChangeBatch:
+        """Returns up to `limit` records after the position `cursor`, of the tables whose names start with `prefix`.
+
+        It waits up to `wait` seconds for one. The session's later reads contain the returned changes.
+        """
+        if not 0 <= wait <= MAX_FEED_WAIT_S:
+            raise ValueError(f"wait is {wait}, expected 0 to {MAX_FEED_WAIT_S:g} seconds")
+        command = ("LOG.READ", cursor, "PREFIX", prefix, "LIMIT", limit, "WAIT", round(wait * 1000))
+        search_deadline = time.monotonic() + MAX_LONG_READ_S
+
+        def read_from_node(node: Node) -> Any:
+            while True:
+                try:
+                    return node.read_pool.execute_wait(command)
+                except SnapshotLostError as error:  # Both have the code EXPIRED.
+                    raise CursorExpiredError(str(error)) from None
+                except RefusalError as error:
+                    # Another node would start the search again.
+                    if "still reading the history" not in str(error) or time.monotonic() >= search_deadline:
+                        raise
+
+        batch = parse_change_batch(self._router.route_read(read_from_node, prefix))
+        # The reply says nothing about the session's token, which may be from another history.
+        if self._has_unverified_token and batch.cursor > self.position:
+            self._read(("TABLE.LIST", "LIMIT", 0), latest=False)
+        if batch.cursor > self.position:
+            self._advance_position(batch.cursor)
+        return batch
+
+    def iterate_changes(self, cursor: int, *, prefix: Data = b"", limit: int = 1000) -> Iterator[ChangeBatch]:
+        """Yields each batch that advances the cursor, and never ends. Store `batch.cursor` even without records."""
+        while True:
+            batch = self.read_changes(cursor, prefix=prefix, limit=limit)
+            if batch.cursor != cursor:
+                cursor = batch.cursor
+                yield batch
 
     def _get_read_options(self, latest: bool, start_time: float) -> Command:
         # Without AFTER, a new connection waits at the first-read barrier, as that of a stock client does.
