@@ -6,14 +6,12 @@
 
 | Option | Result |
 | --- | --- |
-| Refuse every unquoted empty cell without `--format` | Rejected: it refuses ordinary spreadsheet files. The former expected failure demanded this or `null`. |
+| Refuse every unquoted empty cell without `--format` | Chosen in the end. It was first rejected because ordinary spreadsheet files then need `--format csv`. |
 | Read such cells as `null` | Rejected: it silently changes the values of ordinary files. |
 | Import empty strings, and warn | Tried first, and replaced: a script does not read warnings, and the stored values were still wrong. |
-| Refuse the cell if `COPY` could have written the header | Chosen. |
+| Refuse the cell if `COPY` could have written the header | Tried second, and replaced. A byte order mark, CRLF, a title or a space in a name counted as a spreadsheet's. But a server on Windows writes CRLF, an alias can have a space, and any editor adds the rest, so those files still lost their `NULL` silently. |
 
-**Fix.** `COPY` writes no byte order mark, title or padding, and LF line ends. A header with any of those differences, or with a name that is no identifier, is taken for a
-spreadsheet's. LibreOffice on Linux can write the same bytes as `COPY`; such a file is ambiguous, and gets the refusal, which names both values of `--format`.
-A server on Windows writes CRLF to a file, and an alias can have a space. Those files are still read as a spreadsheet's, and the manual asks for `--format`.
-The column `value` is exempt, since a row's value cannot be `null`.
+**Fix.** Without `--format`, every such cell is refused with a message that names both values. The test of the header and the bookkeeping of both forms of empty cell are gone.
+The column `value` is no longer exempt: it cannot be `null`, but a `NULL` in it must not become an empty value unnoticed.
 
-**Tests.** `test_a_cell_that_may_be_null_needs_a_format` and `test_empty_cell_of_a_spreadsheet_file_is_an_empty_string` in `tests/integration/test_import_exactness.py`.
+**Tests.** `test_a_cell_that_may_be_null_needs_a_format` and `test_empty_cell_needs_a_format_whatever_the_header_looks_like` in `tests/integration/test_import_exactness.py`.

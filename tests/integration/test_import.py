@@ -27,6 +27,9 @@ def import_text(shared_cluster, tmp_path, name):
 @pytest.mark.parametrize(
     "text",
     [
+        PRODUCTS,
+        PRODUCTS.rstrip("\n"),
+        'name\tprice\tsku\n"Mug, ""large"""\t4.50\t007\n"Tee\nrot ü"\t\tA2\n',
         '\ufeffsku,name,price\r\n007,"Mug, ""large""",4.50\r\nA2,"Tee\nrot ü",\r\n',
         'sku,name,price\r007,"Mug, ""large""",4.50\rA2,"Tee\nrot ü",\r',
         'sep=;\nSKU;Name ;PRICE\n007;"Mug, ""large""";4.50\nA2;"Tee\nrot ü";\n',
@@ -39,17 +42,18 @@ def import_text(shared_cluster, tmp_path, name):
 )
 def test_files_as_people_save_them_give_the_same_rows(import_text, writer, name, text):
     result = import_text(text, table=name, key_column="sku")
+    if "{" not in text:
+        assert (result.returncode, 'the column "price" has an empty cell' in result.stderr) == (1, True), result.stderr
+        result = import_text(text, table=name, key_column="sku", format="csv")
     assert result.stdout.startswith("imported 2 rows in 1 tables at position "), result.stderr
     assert read_tables(writer, name) == {name.encode(): EXPECTED_PRODUCTS}
 
 
-@pytest.mark.parametrize(
-    "text", [PRODUCTS, PRODUCTS.rstrip("\n"), 'name\tprice\tsku\n"Mug, ""large"""\t4.50\t007\n"Tee\nrot ü"\t\tA2\n']
-)
-def test_files_that_postgres_could_have_written_give_the_same_rows_with_a_format(import_text, writer, name, text):
-    assert "--format csv if they are empty strings" in import_text(text, table=name, key_column="sku").stderr
-    assert import_text(text, table=name, key_column="sku", format="csv").returncode == 0
-    assert read_tables(writer, name) == {name.encode(): EXPECTED_PRODUCTS}
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"])
+def test_file_without_empty_cells_needs_no_format(import_text, writer, name, line_end):
+    text = line_end.join(["\ufeffProducts;;", "SKU;Unit price;", "007;4.50;", ";;"])
+    assert import_text(text, table=name, key_column="sku").returncode == 0
+    assert read_tables(writer, name) == {name.encode(): {b"007": b'{"unit price":"4.50"}'}}
 
 
 def test_json_values_keep_their_digits_and_member_order(import_text, writer, name):
@@ -122,7 +126,9 @@ def test_duplicates_follow_the_order_of_files_and_lines(shared_cluster, tmp_path
     paths = [tmp_path / f"{index}.csv" for index in range(800)]
     for index, path in enumerate(paths):
         path.write_text(f"key,value\nsame,{index if index < 799 else 'earlier'}\nown{index},\nsame,{index}\n")
-    run_successfully(shared_cluster, "import", *paths, table=name, on_duplicate=policy, memory_limit="48MiB")
+    run_successfully(
+        shared_cluster, "import", *paths, table=name, format="csv", on_duplicate=policy, memory_limit="48MiB"
+    )
     expected_rows = {b"own%d" % index: b"" for index in range(800)} | {b"same": expected}
     assert read_tables(writer, name) == {name.encode(): expected_rows}
 

@@ -152,11 +152,8 @@ def test_names_of_any_script_match_in_any_letter_case(import_text, writer, name,
         ("sku\nsale,\n", (), "needs quotes"),
         ("sku\tnote\nA\ta\\fb\n", (), "--format postgres-text"),
         ("sku\tnote\nA\ta\\.b\\nc\n", (), "--format postgres-text"),
-        (
-            'sku,a,b\nA,,x\nB,x,""\n',
-            (),
-            'line 3: the column "b" has empty cells with quotes, and the column "a" without',
-        ),
+        ('sku,a,b\nA,,x\nB,x,""\n', (), 'line 2: the column "a" has an empty cell without quotes'),
+        ("sku,value\nA,\n", (), 'line 2: the column "value" has an empty cell without quotes'),
         ("sku\nA\rB", (), "the lines end partly in CR"),
         ("sku\nA\rB\n", POSTGRES_TEXT, "the line contains a CR"),
     ],
@@ -196,9 +193,10 @@ def test_a_cell_that_may_be_null_needs_a_format(import_text, writer, name, file_
         "sku,Unit price\nA,\n",
     ],
 )
-def test_empty_cell_of_a_spreadsheet_file_is_an_empty_string(import_text, writer, name, text):
+def test_empty_cell_needs_a_format_whatever_the_header_looks_like(import_text, writer, name, text):
     result = import_text(text)
-    assert (result.returncode, "postgres" in result.stderr) == (0, False), result.stderr
+    assert (result.returncode, "--format postgres-csv" in result.stderr) == (1, True), result.stderr
+    assert import_text(text, "--format", "csv").returncode == 0
     assert list(read_json_rows(writer, name)["A"].values()) == [""]
 
 
@@ -211,7 +209,7 @@ def test_quoted_empty_cells_and_padding_need_no_format(import_text, text):
 def test_the_memory_of_an_export_does_not_grow_as_the_rows_shrink(cluster, tmp_path):
     cluster.start_primary()
     (tmp_path / "input").write_text("key,value\n" + "".join(f"{index:x},\n" for index in range(1_000_000)))
-    run_successfully(cluster, "import", tmp_path / "input", table="t" * 250)
+    run_successfully(cluster, "import", tmp_path / "input", format="csv", table="t" * 250)
     os.mkfifo(tmp_path / "pipe")
     exporter = start_command(cluster, "export", output=tmp_path / "pipe", threads=2)
     with (tmp_path / "pipe").open("rb") as pipe:

@@ -33,7 +33,7 @@ def read_json_rows(writer, name):
 @pytest.mark.parametrize(
     "text",
     [
-        "Size,Price,Handle\nS,1,mug\n1:2,2,mug\n,3,cup\n",
+        'Size,Price,Handle\nS,1,mug\n1:2,2,mug\n"",3,cup\n',
         '{"size":"S","price":"1","Handle":"mug"}\n{"handle":"mug","size":"1:2","price":"2"}\n'
         '{"handle":"cup","size":"","price":"3"}',
     ],
@@ -68,7 +68,7 @@ def test_explicit_csv_keeps_what_may_be_from_postgres(import_text, writer, name)
 @pytest.mark.parametrize(
     ("text", "arguments", "message"),
     [
-        (POSTGRES_CSV, ("--key-column", "id"), 'line 3: the column "note" has empty cells with and without quotes'),
+        (POSTGRES_CSV, ("--key-column", "id"), 'line 2: the column "note" has an empty cell without quotes'),
         (POSTGRES_TEXT, ("--key-column", "id"), "pass --format postgres-text"),
         ("id\ta\n1\tb\\nc\n", ("--key-column", "id"), "pass --format postgres-text"),
         ('id\ta\n1\t5" nail\n', ("--key-column", "id"), "pass --format postgres-text"),

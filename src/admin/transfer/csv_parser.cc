@@ -1,7 +1,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <atomic>
 #include <set>
 
 #include "admin/transfer/csv_header.h"
@@ -12,12 +11,6 @@
 
 namespace fstore::transfer {
 namespace {
-
-// Of an empty cell.
-constexpr uint8_t kUnquotedForm = 1;
-constexpr uint8_t kQuotedForm = 2;
-constexpr std::string_view kEmptyCellAdvice =
-    "pass --format postgres-csv if the latter are NULL, or --format csv if both are empty strings";
 
 using Cells = std::span<const std::string>;
 
@@ -58,28 +51,10 @@ Result<std::vector<Column>> map_columns(const FieldMapping& mapping, Cells cells
   return columns;
 }
 
-// False for a header that COPY does not write, as those of Excel and Google Sheets. `text` is the start of the file.
-bool may_be_postgres_header(const Header& header, std::string_view text) {
-  const auto is_identifier = [](const std::string& name) {
-    return !name.empty() && std::ranges::all_of(name, [](unsigned char byte) {
-      return absl::ascii_isalnum(byte) || !absl::ascii_isascii(byte) || byte == '_' || byte == '$';
-    });
-  };
-  return header.first_line_index == 0 &&
-         text.substr(0, header.end_offset).find_first_of("\r ") == std::string_view::npos &&
-         std::ranges::all_of(header.cells, is_identifier);
-}
-
 class CsvParser final : public RecordParser {
  public:
-  CsvParser(const FieldMapping& mapping, std::optional<FileFormat> format, Header header, std::vector<Column> columns,
-            bool may_be_postgres_csv)
-      : mapping_(mapping),
-        format_(format),
-        may_be_postgres_csv_(may_be_postgres_csv),
-        header_(std::move(header)),
-        columns_(std::move(columns)),
-        empty_forms_(columns_.size()) {}
+  CsvParser(const FieldMapping& mapping, std::optional<FileFormat> format, Header header, std::vector<Column> columns)
+      : mapping_(mapping), format_(format), header_(std::move(header)), columns_(std::move(columns)) {}
 
   [[nodiscard]] char get_line_end() const override { return header_.dialect.line_end; }
 
@@ -108,9 +83,6 @@ class CsvParser final : public RecordParser {
 
   Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record) const {
     RecordAssembler assembler(mapping_, format_.value_or(FileFormat::kCsv));
-    uint64_t empty_cell_line = 0;
-    uint64_t null_line = 0;
-    size_t null_index = 0;
     for (const uint64_t first_line = line; !reader.get_remaining_text().empty();) {
       line = first_line + reader.get_line_count();
       const Result<Cells> cells = reader.read_row();
@@ -120,31 +92,27 @@ class CsvParser final : public RecordParser {
       FSTORE_RETURN_IF_ERROR(cells);
       if (format_ == FileFormat::kPostgresCsv && has_one_column() && cells->empty()) return make_null_error(0);
       if (is_skipped_row(*cells)) continue;
-      if (!format_ && std::ranges::any_of(*cells, &std::string::empty)) empty_cell_line = line;
       FSTORE_RETURN_IF_ERROR(add_cells(reader, *cells, assembler));
-      FSTORE_RETURN_IF_ERROR(assembler.finish_record().and_then(handle_record));
-      if (may_be_postgres_csv_ && empty_cell_line == line && null_line == 0) {
-        null_index = find_possible_null(reader);
-        if (null_index < columns_.size()) null_line = line;
-      }
+      const Result<Record> record = assembler.finish_record();
+      FSTORE_RETURN_IF_ERROR(record);
+      if (!format_) FSTORE_RETURN_IF_ERROR(check_for_nulls(reader));
+      FSTORE_RETURN_IF_ERROR(handle_record(*record));
     }
-    if (empty_cell_line == 0) return {};
-    line = empty_cell_line;
-    FSTORE_RETURN_IF_ERROR(check_empty_forms_agree());
-    if (null_line == 0) return {};
-    line = null_line;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the column {} has an empty cell without quotes; pass --format postgres-csv if such cells are "
-                      "NULL, or --format csv if they are empty strings",
-                      quote_for_message(columns_[null_index].name));
+    return {};
   }
 
-  // Returns the index of a cell of the current row, or the column count. A key or value cannot be NULL, so only a
-  // member of the JSON value has two meanings.
-  [[nodiscard]] size_t find_possible_null(const auto& reader) const {
-    size_t index = 0;
-    while (index < columns_.size() && (columns_[index].field || !reader.is_null(index))) ++index;
-    return index;
+  // COPY writes NULL as an empty cell without quotes, and a spreadsheet writes an empty string like that. Nothing in a
+  // file tells reliably which of them has written it.
+  [[nodiscard]] Status check_for_nulls(const auto& reader) const {
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      const auto& [name, field] = columns_[index];
+      if (!reader.is_null(index) || name.empty() || field == kTableField || field == kEncodingField) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the column {} has an empty cell without quotes; pass --format csv if such cells are empty "
+                        "strings, as in a spreadsheet, or --format postgres-csv if they are NULL",
+                        quote_for_message(name));
+    }
+    return {};
   }
 
   // With one column, COPY writes a row as an empty line.
@@ -169,31 +137,15 @@ class CsvParser final : public RecordParser {
     return make_error(ErrorCode::kInvalidArgument, "the column {} is NULL", quote_for_message(columns_[index].name));
   }
 
-  // Like check_ambiguity(), but across the columns.
-  [[nodiscard]] Status check_empty_forms_agree() const {
-    const auto unquoted =
-        std::ranges::find_if(empty_forms_, [](const auto& forms) { return (forms & kUnquotedForm) != 0; });
-    const auto quoted =
-        std::ranges::find_if(empty_forms_, [](const auto& forms) { return (forms & kQuotedForm) != 0; });
-    if (unquoted == empty_forms_.end() || quoted == empty_forms_.end()) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the column {} has empty cells with quotes, and the column {} without; {}",
-                      quote_for_message(columns_[quoted - empty_forms_.begin()].name),
-                      quote_for_message(columns_[unquoted - empty_forms_.begin()].name), kEmptyCellAdvice);
-  }
-
   // Refuses a cell that would mean something else in a file from PostgreSQL.
-  Status check_ambiguity(size_t index, std::string_view cell, bool is_null) const {
+  [[nodiscard]] Status check_for_escapes(size_t index, std::string_view cell) const {
     if (may_be_postgres_text() && has_postgres_escape(cell)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the column {} has a backslash sequence; pass --format postgres-text to decode it as the "
                         "output of COPY, or --format csv to keep it",
                         quote_for_message(columns_[index].name));
     }
-    const uint8_t form = is_null ? kUnquotedForm : kQuotedForm;
-    if (!cell.empty() || empty_forms_[index] == form || (empty_forms_[index].fetch_or(form) | form) == form) return {};
-    return make_error(ErrorCode::kInvalidArgument, "the column {} has empty cells with and without quotes; {}",
-                      quote_for_message(columns_[index].name), kEmptyCellAdvice);
+    return {};
   }
 
   Status add_cells(const auto& reader, Cells cells, RecordAssembler& assembler) const {
@@ -214,7 +166,7 @@ class CsvParser final : public RecordParser {
                           index + 1, quote_for_message(cells[index]),
                           quote_for_message({&header_.dialect.separator, 1}));
       }
-      if (!format_) FSTORE_RETURN_IF_ERROR(check_ambiguity(index, cells[index], reader.is_null(index)));
+      FSTORE_RETURN_IF_ERROR(check_for_escapes(index, cells[index]));
       if (const auto& [name, field] = columns_[index]; has_nulls() && reader.is_null(index)) {
         if (field) return make_null_error(index);
         assembler.begin_member(name) += "null";
@@ -229,19 +181,16 @@ class CsvParser final : public RecordParser {
 
   const FieldMapping& mapping_;
   std::optional<FileFormat> format_;
-  bool may_be_postgres_csv_;
   Header header_;
   std::multiset<std::string> normalized_names_ = normalize_names(header_.cells);
   std::string_view key_name_ = mapping_.get_field_name(kKeyField);
   std::vector<Column> columns_;
-  mutable std::vector<std::atomic<uint8_t>> empty_forms_;  // By column: a bit for each form of empty cell that it had.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
-                                                        bool has_byte_order_mark, std::string_view& text,
-                                                        uint64_t& line) {
+                                                        std::string_view& text, uint64_t& line) {
   std::optional<Header> header = find_header(mapping, format.value_or(FileFormat::kCsv), text);
   if (!header) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -254,9 +203,8 @@ Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapp
   FSTORE_RETURN_IF_ERROR(columns);
   FSTORE_RETURN_IF_ERROR(check_utf8(text.substr(0, header->end_offset)));
   line += header->line_count;
-  const bool may_be_postgres_csv = !has_byte_order_mark && may_be_postgres_header(*header, text);
   text.remove_prefix(header->end_offset);
-  return std::make_unique<CsvParser>(mapping, format, std::move(*header), std::move(*columns), may_be_postgres_csv);
+  return std::make_unique<CsvParser>(mapping, format, std::move(*header), std::move(*columns));
 }
 
 }  // namespace fstore::transfer

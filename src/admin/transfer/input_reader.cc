@@ -118,8 +118,7 @@ Status InputReader::create_parser(std::string_view& text) {
   if (text.substr(0, 2).find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "the input is binary or {}", kUtf16Description);
   }
-  const bool has_byte_order_mark = text.starts_with(kByteOrderMark);
-  if (has_byte_order_mark) text.remove_prefix(kByteOrderMark.size());
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   const std::string& path = options_.paths[next_.origin.file_index];
   if (text.find_first_not_of(" \t\r\n") == std::string_view::npos && is_at_file_end_) {
     return make_error(ErrorCode::kInvalidArgument, "the input is empty");
@@ -129,8 +128,7 @@ Status InputReader::create_parser(std::string_view& text) {
     return {};
   }
   uint64_t line = 1;
-  Result<std::unique_ptr<RecordParser>> parser =
-      create_csv_parser(options_.mapping, options_.format, has_byte_order_mark, text, line);
+  Result<std::unique_ptr<RecordParser>> parser = create_csv_parser(options_.mapping, options_.format, text, line);
   next_.origin.line = line;
   FSTORE_RETURN_IF_ERROR(parser);
   if (line > 2) spdlog::info("the rows start at {}", describe_origin(options_, next_.origin));

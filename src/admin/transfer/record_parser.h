@@ -32,8 +32,7 @@ std::unique_ptr<RecordParser> create_json_lines_parser(const FieldMapping& mappi
 // `line` advances with it or, after an error, to the line at fault. Without a `format`, the file is CSV unless it may
 // be from PostgreSQL, which is an error.
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
-                                                        bool has_byte_order_mark, std::string_view& text,
-                                                        uint64_t& line);
+                                                        std::string_view& text, uint64_t& line);
 
 // Removes the first line from `text`, and returns it with its `line_end`.
 inline std::string_view take_line(std::string_view& text, char line_end) {

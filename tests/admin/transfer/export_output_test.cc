@@ -16,9 +16,8 @@ namespace {
 Result<size_t> parse_text(FileFormat format, std::string_view text) {
   const FieldMapping mapping;
   uint64_t line = 1;
-  const auto parser = format == FileFormat::kCsv
-                          ? create_csv_parser(mapping, std::nullopt, /*has_byte_order_mark=*/false, text, line)
-                          : create_json_lines_parser(mapping);
+  const auto parser = format == FileFormat::kCsv ? create_csv_parser(mapping, std::nullopt, text, line)
+                                                 : create_json_lines_parser(mapping);
   FSTORE_RETURN_IF_ERROR(parser);
   size_t count = 0;
   const auto count_record = [&](const Record& /*record*/) {
