@@ -23,7 +23,7 @@ Disk faults are limited to one per generation, including generations that are cr
 | 119 of 2,400 | A purge took its position from the store. | It asks for a `LATEST` read. |
 | 28 of 40 with a late update of the root | The root named batches that the members had trimmed, or a generation that they had deleted. | A candidate skips trimmed batches if the store has them. The primary backs up the root after each switch. |
 | 27 of 40 with a damaged root | The same, or the backup named no generation, and the repair lost the last writes without a warning. | The same, and the repair asks the log nodes. |
-| 3 of 3,000, without log nodes | After the store had lost the last segments, a follower that lacked them served `LATEST` from the shorter log. | None is possible without asking every node. The fault model now says so. |
+| 3 of 3,000, without log nodes | After the store had lost the last segments, a follower that lacked them served `LATEST` from the shorter log. | The check was relaxed at first. Followers now [ask every node](bug-proof-omits-lost-segments.md), and it is strict again. |
 | 1 of 14,500 | The collector of a full store reads leases from the stored log, so it deleted expired history for which an export had a lease on the log nodes. | See the last section. |
 
 The backup after a switch is written in the background. Writing it first would add a third PUT to the pause, and would only protect against the loss of both the root

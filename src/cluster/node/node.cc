@@ -251,7 +251,7 @@ Task<> Node::dispatch_channel(std::unique_ptr<Channel> channel) {
   const Result<SharedBytes> message = co_await channel->receive_message(kFirstMessageTimeout);
   if (!message) co_return;
   if (has_message_type<TailRequest>(**message)) {
-    co_await answer_tail_request(replica_, std::move(channel), *message);
+    co_await answer_tail_requests(replica_, std::move(channel), *message);
   } else if (LogPublisher* publisher = roles_.get_publisher()) {
     publisher->add_subscriber(std::move(channel), *message);
   }

@@ -24,6 +24,7 @@ Follower::Follower(const Replica& replica, Transport& transport, Log& log, Prima
     : replica_(replica),
       log_(log),
       verifier_(verifier),
+      address_(self.address),
       subscriber_(replica, transport, log, verifier, std::move(self)) {
   tasks_.spawn(replica.is_cache_only ? poll_root() : fall_back_to_store());
   tasks_.spawn(subscriber_.run());
@@ -60,7 +61,7 @@ Task<> Follower::fall_back_to_store() {
   while (true) {
     TimePoint proof_time = get_current_time();
     TaskGroup tasks;
-    Future<LogEnd> end = tasks.spawn(log_.catch_up());
+    Future<LogEnd> end = tasks.spawn(log_.prove_freshness(address_));
     co_await end.wait_until_ready(proof_time + kMaxStreamProofAge);
     // A slow read of the log is abandoned once the stream has overtaken it.
     while (!end.is_ready() && get_stream_proof_time() < proof_time) {

@@ -23,6 +23,7 @@ class Follower {
   Replica replica_;
   Log& log_;
   PrimaryVerifier& verifier_;
+  std::string address_;
   LogSubscriber subscriber_;
   TaskGroup tasks_;
 };

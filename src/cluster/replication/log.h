@@ -108,11 +108,14 @@ class Log {
   // each failed attempt. Calls may overlap. Requires that a root has been seen.
   virtual Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) = 0;
   Task<LogEnd> catch_up() { return catch_up(nullptr); }
+  // Like catch_up(), but the result is no proof if another node than that at `own_address` has applied a segment that
+  // the store has lost. One call at a time.
+  virtual Task<LogEnd> prove_freshness(std::string own_address) = 0;
   // True once the applied log is known to continue in `term`, so that the stream of its primary may be used.
   [[nodiscard]] virtual bool has_reached_term(Term term) const = 0;
   // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
   virtual void note_started_term(Term term) = 0;
-  // The primary of the term of `slot` has stored all earlier slots.
+  // The verified primary of the term of `slot` has stored all earlier slots.
   virtual void note_stored_slot(LogSlot slot) = 0;
 
   // Fails if seal_earlier_terms() would have to wait for other processes than the store. It changes nothing.

@@ -7,6 +7,39 @@
 
 namespace fstore {
 
+Task<LogEnd> StoreLog::prove_freshness(std::string own_address) {
+  const TimePoint query_time = get_current_time();
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  const bool has_open_generation = root->has_open_generation(replica_.store.get_location());
+  // The nodes that a duplicate names are those of its original.
+  const bool asks_nodes = !has_open_generation && !root->is_duplicate_at(replica_.store.get_location());
+  if (asks_nodes) watcher_.query_nodes(own_address);
+  LogEnd end = co_await catch_up();
+  end.is_proof &= !has_open_generation;
+  if (!end.is_proof || !asks_nodes) co_return end;
+
+  co_await watcher_.wait_for_replies();
+  while (end.is_proof) {
+    const LogSlot slot = std::max(end.free_slot, replica_.engine.get_snapshot()->point.next_slot);
+    end.position = replica_.engine.get_snapshot()->point.position;
+    const std::vector<std::string> addresses = watcher_.list_nodes_ahead_of(slot);
+    if (addresses.empty()) break;
+    for (const std::string& address : addresses) {
+      if (const Status status = co_await watcher_.check_slot_is_stored(address, slot); !status) {
+        replica_.errors.report_error("reading the log", status.error());
+        end.is_proof = false;
+        co_return end;
+      }
+    }
+    end = co_await catch_up();
+    if (end.free_slot > slot) continue;
+    // They have found the slot in their store, and this node has then not found it in its own.
+    for (const std::string& address : addresses) watcher_.ignore_node(address);
+  }
+  end.time = query_time;
+  co_return end;
+}
+
 Status StoreLog::check_claim_is_newest(const Root& claim, const LogEnd& end) const {
   if (end.root_term != claim.term) {
     record_rare_branch("candidate superseded while sealing");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/store_log/log_tailer.h"
+#include "cluster/store_log/tail_watcher.h"
 #include "runtime/net/transport.h"
 
 namespace fstore {
@@ -14,6 +15,7 @@ class StoreLog : public Log {
   Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) override {
     return tailer_.catch_up({}, std::move(on_failure));
   }
+  Task<LogEnd> prove_freshness(std::string own_address) override;
   [[nodiscard]] bool has_reached_term(Term term) const override { return tailer_.has_reached_term(term); }
   void note_started_term(Term term) override { tailer_.note_started_term(term); }
   void note_stored_slot(LogSlot slot) override { tailer_.note_stored_slot(slot); }
@@ -29,6 +31,7 @@ class StoreLog : public Log {
   Replica replica_;
   Transport& transport_;
   LogTailer tailer_;
+  TailWatcher watcher_{replica_, transport_};
 };
 
 }  // namespace fstore

@@ -1,6 +1,6 @@
-// How a candidate asks any node for the end of the log that it has applied. A connection carries one request.
+// How a candidate or a follower asks any node for the end of the log that it has applied, one request at a time.
 //
-//   candidate: TailRequest
+//   requester: TailRequest
 //   node:                   TailReply, segments
 #pragma once
 
@@ -16,8 +16,11 @@ struct TailRequest {
 
   uint64_t database_id = 0;
   uint64_t first_sequence = kNoSegments;
+  LogSlot checked_slot;  // If set, the node looks for this slot in its own store.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.first_sequence); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.database_id, self.first_sequence, self.checked_slot);
+  }
 };
 
 struct TailReply {
@@ -27,9 +30,10 @@ struct TailReply {
   // the node uses the candidate's store.
   uint64_t primary_nonce = 0;
   uint64_t segment_count = 0;
+  bool is_slot_stored = false;  // The node's store has `checked_slot`, or a checkpoint that covers it.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.next_slot, self.primary_nonce, self.segment_count);
+    archive(self.next_slot, self.primary_nonce, self.segment_count, self.is_slot_stored);
   }
 };
 

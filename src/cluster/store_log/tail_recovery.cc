@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/store_log/tail_messages.h"
 #include "runtime/base/coverage.h"
 #include "storage/log/log_objects.h"
 #include "storage/metadata/stored_nodes.h"
@@ -14,19 +13,39 @@
 namespace fstore {
 namespace {
 
-// A paused or unreachable node delays the seal until this long after the claim.
-constexpr Duration kQueryTimeout = 300ms;
-// The old primary has usually been silent for the failover timeout already.
-constexpr Duration kPredecessorQueryTimeout = 100ms;
-// For an object `nodes` that the store does not deliver, after the end of the log was found.
-constexpr Duration kAddressTimeout = 1s;
-// For a node that is known to have lost segments, and reads the root before it replies.
-constexpr Duration kTransferTimeout = 5s;
+// False if the store of this node should have `slot`, but answers that it is missing.
+Task<Result<bool>> is_slot_stored(Replica replica, LogSlot slot) {
+  const Result<StoredObject> object =
+      co_await replica.store.get_object({get_log_key(slot), ByteRange{0, 1}, Priority::kControl});
+  if (!has_error_code(object, ErrorCode::kNotFound)) co_return object.map([](const StoredObject&) { return true; });
+  const Result<StoredRoot> stored = co_await replica.roots.read_root();
+  co_return stored.map([&](const StoredRoot& current) { return slot.sequence < current.root.get_log_floor(); });
+}
 
-struct TailResponse {
+Task<Status> send_tail_reply(Replica replica, Channel& channel, TailRequest request) {
   TailReply reply;
-  std::vector<Segment> segments;
-};
+  std::vector<SharedBytes> segments;
+  if (replica.engine.get_snapshot() && replica.roots.get_newest_root()->database_id == request.database_id) {
+    if (request.first_sequence != TailRequest::kNoSegments) {
+      const Result<StoredRoot> stored = co_await replica.roots.read_root();
+      FSTORE_CO_RETURN_IF_ERROR(stored);
+      reply.primary_nonce = stored->root.primary_nonce;
+      segments = replica.recent_segments.list_segments(request.first_sequence);
+    }
+    if (request.checked_slot != LogSlot()) {
+      const Result<bool> is_stored = co_await is_slot_stored(replica, request.checked_slot);
+      FSTORE_CO_RETURN_IF_ERROR(is_stored);
+      reply.is_slot_stored = *is_stored;
+    }
+    reply.next_slot = replica.engine.get_snapshot()->point.next_slot;
+    reply.segment_count = segments.size();
+  }
+  channel.send_message(encode_message(reply));
+  for (SharedBytes& segment : segments) channel.send_message(std::move(segment));
+  co_return Status();
+}
+
+}  // namespace
 
 Task<Result<TailResponse>> request_tail(Channel& channel, TailRequest request, Duration timeout) {
   channel.send_message(encode_message(request));
@@ -44,21 +63,19 @@ Task<Result<TailResponse>> request_tail(Channel& channel, TailRequest request, D
   co_return response;
 }
 
-}  // namespace
-
 TailRecovery::TailRecovery(const Replica& replica, Transport& transport, const Root& claim)
     : replica_(replica),
       transport_(transport),
       database_id_(claim.database_id),
       nonce_(claim.primary_nonce),
       own_address_(claim.primary_address),
-      addresses_(tasks_.spawn(read_addresses())) {}
+      addresses_(tasks_.spawn(read_node_addresses(replica.store))) {}
 
-Task<std::vector<std::string>> TailRecovery::read_addresses() {
+Task<std::vector<std::string>> read_node_addresses(ObjectStore& store) {
   std::vector<std::string> addresses;
   for (const std::string_view key : {kNodesKey, kNodesBackupKey}) {
     const Result<StoredNodes> nodes =
-        co_await read_object<StoredNodes>(replica_.store, {std::string(key), {}, Priority::kControl});
+        co_await read_object<StoredNodes>(store, {std::string(key), {}, Priority::kControl});
     if (!nodes) continue;
     for (const StoredNodes::Entry& entry : nodes->entries) {
       if (!entry.is_absent) addresses.push_back(entry.address);
@@ -78,8 +95,8 @@ Task<bool> TailRecovery::query_all_nodes(std::string predecessor_address) {
   const auto start_query = [&](const std::string& address, Duration timeout) {
     if (skipped_addresses.insert(address).second) queries.spawn(query_node(address, timeout));
   };
-  start_query(predecessor_address, kPredecessorQueryTimeout);
-  for (const std::string& address : co_await addresses_) start_query(address, kQueryTimeout);
+  start_query(predecessor_address, kPrimaryQueryTimeout);
+  for (const std::string& address : co_await addresses_) start_query(address, kTailQueryTimeout);
   co_await queries.join();
   co_return true;
 }
@@ -92,11 +109,10 @@ Task<> TailRecovery::query_node(std::string address, Duration timeout) {
 }
 
 Task<Result<bool>> TailRecovery::restore_segments(LogSlot free_slot) {
-  co_await queries_.wait_until_ready(get_current_time() + kAddressTimeout);
+  co_await queries_.wait_until_ready(get_current_time() + kNodeAddressTimeout);
   Result<bool> may_seal = true;
   for (const auto next_slots = next_slots_; const auto& [address, next_slot] : next_slots) {
-    // The segments of an earlier term are behind its seal.
-    if (next_slot.term < free_slot.term || next_slot.sequence <= free_slot.sequence) continue;
+    if (!is_ahead_of(next_slot, free_slot)) continue;
     const Result<bool> result = co_await restore_from_node(address, free_slot);
     if (result) co_return result;
     may_seal = make_error(ErrorCode::kCorrupt,
@@ -109,7 +125,7 @@ Task<Result<bool>> TailRecovery::restore_segments(LogSlot free_slot) {
 
 Task<Result<bool>> TailRecovery::restore_from_node(std::string address, LogSlot free_slot) {
   const Result<std::unique_ptr<Channel>> channel =
-      co_await transport_.connect(address, get_current_time() + kTransferTimeout);
+      co_await transport_.connect(address, get_current_time() + kTailTransferTimeout);
   if (!channel) {
     spdlog::error("continuing without the node that had applied '{}': {}", get_log_key(free_slot),
                   channel.error().message);
@@ -117,7 +133,7 @@ Task<Result<bool>> TailRecovery::restore_from_node(std::string address, LogSlot 
     co_return false;
   }
   const Result<TailResponse> response =
-      co_await request_tail(**channel, {database_id_, free_slot.sequence}, kTransferTimeout);
+      co_await request_tail(**channel, {database_id_, free_slot.sequence}, kTailTransferTimeout);
   FSTORE_CO_RETURN_IF_ERROR(response);
   const auto& [reply, segments] = *response;
   // It has restarted, or uses a copy of the store. Or another candidate has followed, which the caller then finds.
@@ -140,27 +156,20 @@ Task<Result<bool>> TailRecovery::restore_from_node(std::string address, LogSlot 
   co_return false;
 }
 
-Task<> answer_tail_request(Replica replica, std::unique_ptr<Channel> channel, SharedBytes request) {
-  const Result<TailRequest> decoded = decode_message<TailRequest>(*request);
-  if (!decoded) co_return;
-  TailReply reply;
-  std::vector<SharedBytes> segments;
-  if (replica.engine.get_snapshot() && replica.roots.get_newest_root()->database_id == decoded->database_id) {
-    if (decoded->first_sequence != TailRequest::kNoSegments) {
-      const Result<StoredRoot> stored = co_await replica.roots.read_root();
-      if (!stored) co_return replica.errors.report_error("reading the root", stored.error());
-      reply.primary_nonce = stored->root.primary_nonce;
-      segments = replica.recent_segments.list_segments(decoded->first_sequence);
+Task<> answer_tail_requests(Replica replica, std::unique_ptr<Channel> channel, SharedBytes first_message) {
+  for (Result<SharedBytes> message = std::move(first_message); message;) {
+    const Result<TailRequest> request = decode_message<TailRequest>(**message);
+    if (!request) co_return;
+    if (const Status status = co_await send_tail_reply(replica, *channel, *request); !status) {
+      co_return replica.errors.report_error("answering a request for the end of the log", status.error());
     }
-    reply.next_slot = replica.engine.get_snapshot()->point.next_slot;
-    reply.segment_count = segments.size();
-  }
-  channel->send_message(encode_message(reply));
-  for (SharedBytes& segment : segments) channel->send_message(std::move(segment));
-  // Closing the channel discards its unsent bytes, so the candidate closes it unless the transfer stalls.
-  for (size_t unsent_bytes = SIZE_MAX; channel->get_unsent_bytes() < unsent_bytes;) {
-    unsent_bytes = channel->get_unsent_bytes();
-    std::ignore = co_await channel->receive_message(kTransferTimeout);
+    // Closing the channel discards its unsent bytes, so the other node closes it unless the transfer stalls.
+    size_t unsent_bytes = 0;
+    do {
+      unsent_bytes = channel->get_unsent_bytes();
+      message = co_await channel->receive_message(kTailTransferTimeout);
+    } while (!message && channel->get_unsent_bytes() < unsent_bytes);
+    if (channel->get_unsent_bytes() > 0) co_return;  // It has not waited for the reply.
   }
 }
 

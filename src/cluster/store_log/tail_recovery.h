@@ -5,10 +5,34 @@
 #include <string>
 
 #include "cluster/replication/replica.h"
+#include "cluster/store_log/tail_messages.h"
 #include "runtime/base/task_group.h"
 #include "runtime/net/transport.h"
 
 namespace fstore {
+
+// A paused or unreachable node delays a seal, or the first proof from the store, by this time.
+inline constexpr Duration kTailQueryTimeout = 300ms;
+// The old primary has usually been silent for much longer already.
+inline constexpr Duration kPrimaryQueryTimeout = 100ms;
+// For an object `nodes` that the store does not deliver.
+inline constexpr Duration kNodeAddressTimeout = 1s;
+// For a node that reads the store before it replies.
+inline constexpr Duration kTailTransferTimeout = 5s;
+
+struct TailResponse {
+  TailReply reply;
+  std::vector<Segment> segments;
+};
+
+Task<Result<TailResponse>> request_tail(Channel& channel, TailRequest request, Duration timeout);
+// Returns the nodes that the store lists as present, or none if it does not deliver the list.
+Task<std::vector<std::string>> read_node_addresses(ObjectStore& store);
+
+// True if a node has applied a segment at `free_slot` or later. The segments of an earlier term are behind its seal.
+inline bool is_ahead_of(LogSlot next_slot, LogSlot free_slot) {
+  return next_slot.term >= free_slot.term && next_slot.sequence > free_slot.sequence;
+}
 
 // The candidate's part, for one takeover. No slot is sealed while a node that answers has applied a segment in it.
 class TailRecovery {
@@ -23,7 +47,6 @@ class TailRecovery {
   Task<Result<bool>> restore_segments(LogSlot free_slot);
 
  private:
-  Task<std::vector<std::string>> read_addresses();
   Task<bool> query_all_nodes(std::string predecessor_address);
   Task<> query_node(std::string address, Duration timeout);
   // The result is that of restore_segments().
@@ -40,7 +63,7 @@ class TailRecovery {
   Future<bool> queries_ = make_ready_future(true);
 };
 
-// The other node's part. `request` is the first message of `channel`.
-Task<> answer_tail_request(Replica replica, std::unique_ptr<Channel> channel, SharedBytes request);
+// The other node's part.
+Task<> answer_tail_requests(Replica replica, std::unique_ptr<Channel> channel, SharedBytes first_message);
 
 }  // namespace fstore

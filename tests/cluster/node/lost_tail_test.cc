@@ -51,6 +51,47 @@ TEST_F(LostTailTest, LaggingCandidateRestoresSegmentsFromFollower) {
   EXPECT_EQ(get_branch_count("lost segment restored from a node"), 3);
 }
 
+TEST_F(LostTailTest, StartingFollowerServesNothingUntilTheSegmentsAreRestored) {
+  start_cluster();
+  lose_rows(1);
+  get_node(1).restart();
+  run_for(2s);
+  EXPECT_EQ(run_read(1, {"ROW.GET", "t", make_key(0), "LATEST"}), "LOADING");
+  EXPECT_THAT(get_node(1).get_node().get_status().last_store_error, testing::HasSubstr(get_node(2).get_address()));
+  EXPECT_THAT(run_read(2, {"ROW.GET", "t", make_key(0), "LATEST"}), testing::HasSubstr("value"));
+  restart_node(0);
+  run_for(1s);
+  EXPECT_THAT(run_read(1, {"ROW.GET", "t", make_key(0), "LATEST"}), testing::HasSubstr("value"));
+}
+
+TEST_F(LostTailTest, RunningFollowerRefusesLatestUntilTheOnlyNodeWithTheSegmentsStops) {
+  start_cluster();
+  run_for(1s);
+  get_node(0).crash();
+  run_for(1s);
+  // It misses the whole next term, whose segments the store loses.
+  get_node(1).pause();
+  restart_node(0);
+  run_for(2s);
+  lose_rows(1);
+  get_node(1).resume();
+  run_for(2s);
+  EXPECT_EQ(run_read(1, {"ROW.GET", "t", make_key(0), "LATEST"}), "STALE");
+  get_node(2).crash();
+  EXPECT_EQ(run_read(1, {"ROW.GET", "t", make_key(0), "LATEST"}), "nil");
+}
+
+TEST_F(LostTailTest, PausedFollowerDelaysOnlyTheFirstProofFromTheStore) {
+  start_cluster();
+  lose_rows(0);
+  for (size_t round = 0; round < 100; ++round) {
+    run_for(200ms);
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(run_read(2, {"ROW.GET", "t", "key", "LATEST"}), "nil");
+    if (round > 5) EXPECT_LT(get_time() - start_time, 50ms);
+  }
+}
+
 TEST_F(LostTailTest, RestoresSegmentsOnBothSidesOfLostSeal) {
   start_cluster();
   const std::vector<std::string> kept_keys = list_keys("log/");

@@ -63,10 +63,8 @@ Task<> lose_last_segments(DamageContext& context) {
   for (const SegmentHeader& header : std::span(headers).last(context.random.draw_integer(1, headers.size()))) {
     context.get_bucket().delete_object(get_log_key(header.slot));
   }
-  context.ledger.allow_stale_reads_until(kNoDeadline);
   context.start_nodes();
   co_await context.wait_for_primary();
-  context.ledger.allow_stale_reads_until(get_current_time());
 }
 
 // A later segment shows that the damaged one was stored.
