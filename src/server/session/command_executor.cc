@@ -395,9 +395,11 @@ Task<> CommandExecutor::complete_diagnostic_command(Task<DiagnosticReply> comman
 
 Task<> CommandExecutor::complete_log_wait(Result<LogWaitRequest> request) {
   if (!request) co_return reject_request(request.error().message);
-  const Position position = co_await wait_for_stored_position(worker_.reads.engine, *request);
-  if (position >= request->position) co_return get_reply_writer().write_integer(position);
-  reject_request(fmt::format("the store has the log up to position {}, not {}", position, request->position), "BEHIND");
+  const Result<Position> position = co_await wait_for_stored_position(worker_.reads.engine, *request);
+  if (!position) co_return reject_request(position.error().message, "DIVERGED");
+  if (*position >= request->position) co_return get_reply_writer().write_integer(*position);
+  reject_request(fmt::format("the store has the log up to position {}, not {}", *position, request->position),
+                 "BEHIND");
 }
 
 Task<> CommandExecutor::complete_promotion() {

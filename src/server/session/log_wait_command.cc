@@ -23,12 +23,18 @@ Result<LogWaitRequest> parse_log_wait_command(Arguments arguments) {
   });
 }
 
-Task<Position> wait_for_stored_position(const Engine& engine, LogWaitRequest request) {
+Task<Result<Position>> wait_for_stored_position(const Engine& engine, LogWaitRequest request) {
   const TimePoint deadline = get_current_time() + request.timeout;
-  while (engine.get_stored_position() < request.position && get_current_time() < deadline) {
-    co_await sleep_until(std::min(deadline, get_current_time() + kPollInterval));
+  for (Position position = 0;; co_await sleep_until(std::min(deadline, get_current_time() + kPollInterval))) {
+    if (const std::shared_ptr<const Snapshot> snapshot = engine.get_snapshot()) {
+      // Only a snapshot that has passed the position knows whether it is skipped.
+      position = std::min(engine.get_stored_position(), snapshot->point.position);
+      if (position >= request.position && snapshot->position_gaps->find_gap(request.position) != nullptr) {
+        co_return make_error(ErrorCode::kNotFound, "this database lacks the write at position {}", request.position);
+      }
+    }
+    if (position >= request.position || get_current_time() >= deadline) co_return position;
   }
-  co_return engine.get_stored_position();
 }
 
 }  // namespace fstore

@@ -16,7 +16,8 @@ struct LogWaitRequest {
 };
 
 Result<LogWaitRequest> parse_log_wait_command(Arguments arguments);
-// Returns the highest position that is known to be in the store. It is lower than requested only after the timeout.
-Task<Position> wait_for_stored_position(const Engine& engine, LogWaitRequest request);
+// Returns the highest applied position that is known to be in the store. It is lower than requested only after the
+// timeout. Fails if the log has skipped the requested position.
+Task<Result<Position>> wait_for_stored_position(const Engine& engine, LogWaitRequest request);
 
 }  // namespace fstore
