@@ -8,6 +8,7 @@ import pytest
 from harness.client import WAIT, get_error_code
 from harness.cluster import Cluster
 from harness.releases import start_released_primary
+from harness.repair import list_root_backups
 from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import run_command, run_successfully
 from harness.waiting import wait_until
@@ -418,7 +419,8 @@ def test_node_starts_after_the_root_was_rolled_back_to_a_collected_checkpoint(cl
     assert cluster.start_follower().connect().read_latest("TABLE.LIST") == [b"t"]
 
 
-def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster, has_backup):
     primary = cluster.start_primary()
     write_rows(primary, 0)
     old_root = cluster.store.get_object("root")
@@ -426,11 +428,14 @@ def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):
         primary.restart()
         primary.wait_until_primary()
         primary.connect().write("ROW.PUT", "t", term, "value")
+    wait_until(lambda: cluster.store.list_objects("history/0000000003/"), "the third term has a backup of the root")
     primary.kill()
+    for key in [] if has_backup else list_root_backups(cluster):
+        cluster.store.delete_object(key)
     cluster.store.put_object("root", old_root)
     primary.restart()
     primary.wait_until_primary()
-    assert primary.get_info()["term"] >= 4  # Restoring the backup of the root takes a term.
+    assert primary.has_info(term=5 if has_backup else 4)  # Restoring the backup takes a term.
     assert count_rows(primary) == 2
 
 

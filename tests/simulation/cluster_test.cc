@@ -15,8 +15,9 @@ TEST(ClusterTest, FollowerServesWritesOfBothPrimariesAfterFailover) {
   cluster.get_node(0).crash();
   EXPECT_EQ(cluster.run_command(*writer, {"PING"}).get_error_code(), Response::kLostCode);
   ASSERT_TRUE(cluster.get_scheduler().run_until([&] { return cluster.get_node(1).is_primary(); }));
-  ASSERT_GE(cluster.run_command(*cluster.get_node(1).connect_client(), {"ROW.PUT", "orders", "b", "2"}).get_position(),
-            3);
+  const Response write = cluster.run_command(*cluster.get_node(1).connect_client(), {"ROW.PUT", "orders", "b", "2"});
+  const PositionGaps& gaps = *cluster.get_node(1).get_node().get_engine().get_snapshot()->position_gaps;
+  ASSERT_EQ(write.get_position(), 3 + gaps.get_total_length());
 
   const Response scan = cluster.run_command(*cluster.get_node(2).connect_client(), {"ROW.SCAN", "orders"});
   EXPECT_EQ(scan.value.elements.at(2).to_string(), R"(["a", "1", "b", "2"])");

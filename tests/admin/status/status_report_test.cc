@@ -103,6 +103,8 @@ TEST(StatusReport, EachProblemDegradesTheCluster) {
                                    {"a:1", "draining", "1", "a:1 is draining"},
                                    {"a:1", "database_id", "0000000000000008", "another database"},
                                    {"a:1", "role", "primary", "earlier term"},
+                                   {"a:1", "problem_store_failing", "\x1b[2J", R"(a:1: \\x1b[2J)"},
+                                   {"p:1", "problem_writes_failing", "1 recent write", "p:1: 1 recent write"},
                                    {"a:1", "newest_stored_format", "3", "before 0.4.0"},
                                    {"p:1", "follower0", "connected=0,address=a:1", "a:1 does not receive the log"}}) {
     ClusterSample sample = make_healthy_sample(2000);

@@ -17,6 +17,19 @@ TEST(LargeRunTest, FilterDoesNotShrinkMergeSteps) {
   EXPECT_GT(table.progress.byte_count, kStepBytes / 8);
 }
 
+TEST(LargeRunTest, UpdateInTheNewestFormatLeavesLargeRunsToCompactions) {
+  PageEnvironment pages;
+  PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+  const TableLayout layout{.format = kNewestStoredFormat};
+  const std::string value(4 * kMiB, 'v');
+  TableDescriptor table;  // Only the sizes of its runs are real.
+  for (size_t index = 0; index < 100; ++index) {
+    const TableUpdate update(table, {{"key", value}}, layout, loader, TableUpdate::Scope::kRunsOnly);
+    ASSERT_EQ(update.get_kept_run_count(), table.runs.size());
+    table.runs.insert(table.runs.begin(), {.byte_count = value.size(), .row_count = 1});
+  }
+}
+
 TEST(LargeRunTest, UpdateOfTableThatCannotMergeReadsBoundedBytes) {
   PageEnvironment pages;
   PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);

@@ -40,6 +40,17 @@ TEST_F(EventReporterTest, CheckpointLagIsTheAgeOfTheOldestUncheckpointedWrite) {
   EXPECT_FALSE(state_.problems.contains("checkpoints_behind"));
 }
 
+TEST_F(EventReporterTest, StoreErrorAndOneRefusedReadAreProblems) {
+  NodeCondition condition{.is_serving = true, .time = TimePoint(1s)};
+  reporter_.observe_condition(condition);
+  EXPECT_THAT(state_.problems, testing::IsEmpty());
+  condition.time += 1s;
+  condition.status.last_store_error = "HTTP 503";
+  condition.activity.refused_read_count = 1;
+  reporter_.observe_condition(condition);
+  EXPECT_THAT(state_.problems, testing::UnorderedElementsAre(Key("reads_refused"), Key("store_failing")));
+}
+
 TEST_F(EventReporterTest, DisconnectedFollowerStaysListedForALimitedTime) {
   reporter_.observe_followers({{"a:1"}, {""}, {"b:1"}}, TimePoint(1s));
   reporter_.observe_followers({{"b:1"}}, TimePoint(2s));
