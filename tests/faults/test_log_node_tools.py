@@ -7,9 +7,18 @@ from datetime import UTC, datetime
 import pytest
 
 from harness.log_node import GenerationClient, MessageType
+from harness.client import get_error_code
+from harness.cluster import Cluster
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.store import format_store_url
-from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
+from harness.transfer import (
+    SHORT_RETENTION,
+    read_objects,
+    replace_objects,
+    run_command,
+    run_successfully,
+    start_command,
+)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -124,6 +133,55 @@ def test_duplicate_never_contacts_the_log_nodes(cluster):
     assert scan_orders(cluster.start_primary()) == [b"stored", b"unstored"]
 
 
+def open_other_store(cluster):
+    """Returns a cluster whose store has the objects of `cluster` under the same bucket and prefix."""
+    (cluster.directory / "other").mkdir()
+    other = Cluster(cluster.binary, cluster.directory / "other")
+    cluster.add_cleanup(other.close)
+    other.start_store()
+    replace_objects(other, read_objects(cluster))
+    return other
+
+
+def count_generations(log_node):
+    return sum(name.removeprefix("generation").isdigit() for name in log_node.get_info())
+
+
+@pytest.mark.parametrize("is_copied_after_crash", [True, False])
+def test_duplicate_in_another_store_leaves_the_generations_of_its_original(cluster, is_copied_after_crash):
+    primary, _ = start_database(cluster)
+    if not is_copied_after_crash:
+        assert primary.stop() == 0
+        other = open_other_store(cluster)
+        primary = cluster.start_primary()
+        primary.wait_for_info(log_members_working=3)
+    crash_after_unstored_write(cluster, primary)
+    if is_copied_after_crash:
+        other = open_other_store(cluster)
+    other.start_primary().wait_for_info(log_members_working=3)
+    # Once the duplicate has deleted a generation of its own, it has deleted all that it ever will.
+    other.nodes[0].kill()
+    duplicate = other.start_primary()
+    duplicate.connect().write("ROW.PUT", "orders", "3", "duplicate")
+    wait_until(lambda: all(count_generations(node) <= 2 for node in cluster.log_nodes), "the duplicate deletes")
+    assert scan_orders(cluster.start_primary()) == [b"stored", b"unstored"]
+    duplicate.kill()
+    assert scan_orders(other.start_primary())[-1] == b"duplicate"
+
+
+def test_successor_deletes_the_generation_of_a_verified_primary_with_another_store_address(cluster):
+    primary, _ = start_database(cluster, use_proxies=True)
+    follower = cluster.start_follower(promotable=True)
+    wait_until(lambda: follower.connect().read_latest("ROW.GET", "orders", "1"), "the follower has the stream")
+    wait_until(
+        lambda: follower.get_info()["log_stored_position"] >= primary.get_info()["applied_position"], "heartbeat"
+    )
+    primary.kill()
+    follower.wait_until_primary()
+    follower.connect().write("ROW.PUT", "orders", "2", "later")
+    wait_until(lambda: all(count_generations(node) == 1 for node in cluster.log_nodes), "the old generation is deleted")
+
+
 def test_purge_erases_a_deletion_that_the_store_lacks(cluster):
     primary, writer = start_database(cluster, **SHORT_RETENTION)
     primary.wait_for_checkpoint(writer.write("ROW.PUT", "orders", SECRET, SECRET))
@@ -231,3 +289,34 @@ def test_repair_of_a_segment_before_the_generation_reports_the_loss(cluster):
     cluster.store.delete_object(max(cluster.store.list_objects("log/")))
     assert "the log nodes continue after it" in repair_database(cluster, loses_data=True)
     assert scan_orders(cluster.start_primary()) == [b"stored"]
+
+
+def cut_off_primary(cluster, **options):
+    """Returns a connection to a primary that reaches only its log nodes and that client."""
+    primary = cluster.start_primary(use_proxies=True, checkpoint_interval="1h", **options)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    writer.write("ROW.PUT", "orders", "1", "stored")
+    writer.write("ROW.PUT", "orders", "2", "last")
+    cluster.enable_log_nodes()
+    wait_until(lambda: list_root_backups(cluster), "the root has a backup")
+    primary.store_proxy.block()
+    primary.peer_proxy.block()
+    return writer
+
+
+@pytest.mark.parametrize("damage", ["root", "segment"])
+def test_repair_fences_a_primary_that_is_cut_off_from_the_store(cluster, damage):
+    writer = cut_off_primary(cluster, write_timeout="1s")
+    damage_object(cluster, "root" if damage == "root" else max(cluster.store.list_objects("log/")))
+    repair_database(cluster, loses_data=damage == "segment", timeout="1s")
+    assert get_error_code(writer.call("ROW.PUT", "orders", "3", "late")) in ("INDETERMINATE", "UNAVAILABLE")
+    assert scan_orders(cluster.start_primary()) == [b"stored", b"last"][: 2 if damage == "root" else 1]
+
+
+def test_repair_reports_that_it_cannot_fence_without_the_log_nodes(cluster):
+    cut_off_primary(cluster)
+    damage_object(cluster, max(cluster.store.list_objects("log/")))
+    for node in cluster.log_nodes[:2]:
+        node.kill()
+    assert "unless the old primary is down" in run_command(cluster, "repair", timeout="1s").stdout

@@ -151,8 +151,8 @@ class Cluster:
             self.start_store()
         node = self.spawn_node("primary", **options)
         node.wait_until_primary()
-        if self.uses_log_nodes and not self.log_nodes:
-            self.enable_log_nodes()
+        if self.uses_log_nodes and not self.log_nodes and options.get("create_format") != 4:
+            self.enable_log_nodes(**({"store": options["store"]} if "store" in options else {}))
         return node
 
     def start_follower(self, **options: Any) -> Node:
@@ -189,6 +189,11 @@ class Cluster:
     def run_log_command(self, **options: object) -> subprocess.CompletedProcess[str]:
         """Runs `fstore log`."""
         return run_program(self.binary, "log", *format_options({"store": format_store_url(self.store_port)} | options))
+
+    def accept_loss_of_log(self) -> None:
+        """Runs `fstore log --recover`."""
+        result = self.run_log_command(recover=True, accept_data_loss=True)
+        assert result.returncode == 0, result.stderr
 
     def enable_log_nodes(self, log_node_options: Mapping[str, object] = {}, **client_options: object) -> list[Node]:
         """Starts three log nodes, and returns once writes commit on them."""

@@ -39,6 +39,21 @@ def start_command(cluster: Cluster, command: str, *arguments: object, **options:
     return cluster.own_process(Process(format_command(cluster, command, *arguments, **options), log_path))
 
 
+def read_objects(cluster: Cluster) -> dict[str, bytes]:
+    """The root is read first, so that the objects which it names are listed."""
+    root = cluster.store.get_object("root")
+    objects = {key: body for key in cluster.store.list_objects() if (body := cluster.store.find_object(key))}
+    return objects | {"root": root}
+
+
+def replace_objects(cluster: Cluster, objects: dict[str, bytes]) -> None:
+    """Rolls the store back to the result of read_objects()."""
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    for key, body in objects.items():
+        cluster.store.put_object(key, body)
+
+
 def read_tables(client: Client, prefix: str = "") -> Tables:
     tables: Tables = {}
     for name in client.read_latest("TABLE.LIST", "PREFIX", prefix, "LIMIT", 100_000):

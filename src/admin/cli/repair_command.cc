@@ -8,6 +8,7 @@
 
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
+#include "admin/repair/generation_sealer.h"
 #include "admin/repair/segment_rebuilder.h"
 #include "admin/repair/surviving_generation.h"
 #include "admin/repair/unfinished_overlap.h"
@@ -51,12 +52,21 @@ std::string format_plan(const repair::RepairPlan& plan) {
     text += fmt::format(
         "plan: store that catalog as checkpoint {}, and a root of term {} with its backup; delete nothing\n",
         plan.checkpoint_id, plan.term);
+    if (plan.seals_log_nodes) text += "plan: seal the log nodes, so that the old primary commits nothing more\n";
     if (plan.generation.is_open()) {
       text += fmt::format("plan: the next primary adds the later writes of the log nodes {}\n",
                           fmt::join(plan.generation.members, ", "));
     }
     if (!plan.log_node_error.empty()) {
-      text += fmt::format("loss: the last writes, if only these log nodes have them: {}\n", plan.log_node_error);
+      text += fmt::format(
+          "loss: the last writes and, unless the old primary is down, its further ones, if they commit on these log "
+          "nodes: {}\n",
+          plan.log_node_error);
+    }
+    if (plan.ignores_generation) {
+      text +=
+          "loss: the last writes of a primary that reached its store at another host; if that was this store, pass its "
+          "URL as --store\n";
     }
     if (plan.truncates_log()) {
       text += fmt::format("loss: any write after position {}, because {}; later segments hold {} writes\n",
@@ -111,6 +121,8 @@ class RepairCommand {
     if (!options_.applies_plan || (plan->may_lose_data() && !options_.accepts_data_loss)) {
       return report_unapplied_plan(plan->may_lose_data());
     }
+    // A primary that then replaces its generation changes the root, which the second diagnosis or the update detects.
+    if (plan->seals_log_nodes) FSTORE_RETURN_IF_ERROR(seal_log_nodes(plan->newest_root));
     FSTORE_RETURN_IF_ERROR(check_plan_is_stable(*plan));
     std::random_device random;
     const uint64_t random_bits = std::uniform_int_distribution<uint64_t>()(random);
@@ -126,30 +138,42 @@ class RepairCommand {
     const Result<client::Connector> connector = client::Connector::create(options_.client);
     FSTORE_RETURN_IF_ERROR(connector);
     const std::vector<std::string> addresses = list_log_node_addresses(plan->newest_root, store_.get_location());
-    Result<LogNodeInfos> infos = fetch_log_node_infos(addresses, options_.timeout, *connector);
+    log_node_infos_ = fetch_log_node_infos(addresses, options_.timeout, *connector);
+    Result<LogNodeInfos> infos = log_node_infos_;
     if (!plan->is_root_current && !plan->truncates_log() && !addresses.empty()) {
-      infos = NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
-        SocketTransport transport(security.get());
-        const uint64_t database_id = plan->newest_root.get_public_id(store_.get_location());
-        return runner_.run_task(repair::remove_unfinished_overlaps(
-            transport, *infos, database_id, plan->state.log.end_slot.sequence, options_.timeout));
+      const uint64_t database_id = plan->newest_root.get_public_id(store_.get_location());
+      infos = run_with_transport<LogNodeInfos>([&](Transport& transport) {
+        return repair::remove_unfinished_overlaps(transport, log_node_infos_, database_id, plan->state.log.end_slot.sequence, options_.timeout);
       });
       FSTORE_RETURN_IF_ERROR(infos);
     }
-    repair::plan_generation(*infos, store_.get_location(), *plan);
+    repair::plan_generation(*infos, store_, *plan);
     return plan;
+  }
+
+  // Runs the task that `start_task` returns for a transport with the credentials of this command.
+  template <typename Value>
+  Result<Value> run_with_transport(absl::FunctionRef<Task<Result<Value>>(Transport&)> start_task) {
+    return NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
+      SocketTransport transport(security.get());
+      return runner_.run_task(start_task(transport));
+    });
+  }
+
+  Status seal_log_nodes(const Root& root) {
+    return run_with_transport<void>([&](Transport& transport) {
+      return repair::seal_generations(transport, log_node_infos_, root.get_public_id(store_.get_location()),
+                                      options_.timeout);
+    });
   }
 
   // Returns the segment at which `plan` ends the log if the log nodes have it, but each one only once.
   SharedBytes take_rebuilt_segment(const repair::RepairPlan& plan) {
     if (!repair::may_rebuild_segment(plan, store_.get_location())) return nullptr;
     if (!rebuilt_segments_) {
-      Result<repair::RebuiltSegments> segments =
-          NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
-            SocketTransport transport(security.get());
-            return runner_.run_task(
-                repair::rebuild_segments(transport, plan.newest_root, store_.get_location(), options_.timeout));
-          });
+      Result<repair::RebuiltSegments> segments = run_with_transport<repair::RebuiltSegments>([&](Transport& transport) {
+        return repair::rebuild_segments(transport, plan.newest_root, store_.get_location(), options_.timeout);
+      });
       if (!segments) fmt::print("problem: the log nodes could prevent the loss, but {}\n", segments.error().message);
       rebuilt_segments_ = std::move(segments).value_or(repair::RebuiltSegments());
     }
@@ -201,7 +225,7 @@ class RepairCommand {
     const auto summarize = [](const repair::RepairPlan& other) {
       return std::tuple(other.problems.size(), other.root_state, other.root_etag, other.term, other.checkpoint_id,
                         other.unused_sequence, other.state.catalog.checkpoint, other.state.log.end_slot,
-                        other.may_lose_data(), other.generation, other.floor_batch.index);
+                        other.may_lose_data(), other.generation, other.floor_batch.index, other.log_node_error.empty());
     };
     if (summarize(*second) == summarize(plan)) return {};
     return make_error(
@@ -212,6 +236,7 @@ class RepairCommand {
   const RepairOptions& options_;
   TaskRunner& runner_;
   ObjectStore& store_;
+  LogNodeInfos log_node_infos_;  // Of the last diagnosis.
   std::optional<repair::RebuiltSegments> rebuilt_segments_;
 };
 

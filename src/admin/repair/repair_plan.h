@@ -1,5 +1,6 @@
 // `fstore repair`. Every repair is the same operation: choose the checkpoint from which the most writes are readable,
-// and store a root that has its catalog under a new id, in a term above all used ones. That term fences any primary.
+// and store a root that has its catalog under a new id, in a term above all used ones. That term fences a primary that
+// commits in the store, and seal_generations() one that commits on log nodes.
 //
 // It overwrites only the root, and deletes nothing. The root is written last, so an interrupted run can be repeated.
 #pragma once
@@ -34,13 +35,17 @@ struct RepairPlan {
   uint64_t version = 0;
   uint64_t checkpoint_id = 0;
   uint64_t unused_sequence = 0;  // Above those of all log objects and checkpoints.
-  // With log nodes, plan_generation() corrects these three.
+  // With log nodes, plan_generation() corrects or sets the rest.
   LogGeneration generation;
   BatchCursor floor_batch;
-  std::string log_node_error;  // If not empty, why log nodes that may have the last writes do not answer.
+  bool seals_log_nodes = false;  // The new root may not name the generation of the old primary.
+  std::string log_node_error;    // If not empty, why two log nodes on which the old primary may commit do not answer.
+  bool ignores_generation = false;  // The log nodes have writes of a later term that may be those of a duplicate.
 
   [[nodiscard]] bool truncates_log() const { return !state.log.damage.empty(); }
-  [[nodiscard]] bool may_lose_data() const { return truncates_log() || abandons_packs || !log_node_error.empty(); }
+  [[nodiscard]] bool may_lose_data() const {
+    return truncates_log() || abandons_packs || !log_node_error.empty() || ignores_generation;
+  }
 };
 
 // Only reads. The result is valid only if no primary runs.

@@ -7,6 +7,6 @@
 namespace fstore::repair {
 
 // Sets the generation of `plan`, which has problems. `infos` are those of list_log_node_addresses() for its root.
-void plan_generation(const LogNodeInfos& infos, std::string_view location, RepairPlan& plan);
+void plan_generation(const LogNodeInfos& infos, const ObjectStore& store, RepairPlan& plan);
 
 }  // namespace fstore::repair

@@ -61,8 +61,16 @@ Task<Status> QuorumLog::check_takeover() {
                        status.error().message);
 }
 
+void QuorumLog::note_stored_slot(LogSlot slot) {
+  StoreLog::note_stored_slot(slot);
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (root->generation.is_open() && root->generation.term == slot.term) {
+    endpoint_tags_.insert(get_endpoint_tag(root->generation.nonce));
+  }
+}
+
 std::unique_ptr<LogAppender> QuorumLog::open_appender(const LogEnd& end, AppenderCallbacks callbacks) {
-  return std::make_unique<SwitchingAppender>(replica_, transport_, links_, end, std::move(callbacks),
+  return std::make_unique<SwitchingAppender>(replica_, transport_, links_, end, endpoint_tags_, std::move(callbacks),
                                              [this](LogStatus status) {
                                                const MutexLock lock(mutex_);
                                                status_ = std::move(status);

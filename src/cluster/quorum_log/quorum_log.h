@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "cluster/quorum_log/endpoint_tag.h"
 #include "cluster/replication/log_status.h"
 #include "cluster/store_log/store_log.h"
 #include "quorum/client/member_link.h"
@@ -17,6 +20,7 @@ class QuorumLog final : public StoreLog {
   // until the appender replaces it.
   Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
   Task<Status> check_takeover() override;
+  void note_stored_slot(LogSlot slot) override;
   std::unique_ptr<LogAppender> open_appender(const LogEnd& end, AppenderCallbacks callbacks) override;
 
   // Thread-safe. It has only the fields that a primary knows.
@@ -26,6 +30,8 @@ class QuorumLog final : public StoreLog {
   Replica replica_;
   Transport& transport_;
   quorum::MemberLinks links_;
+  // Of this node, and of the primaries that have proven to it that they use the same store.
+  std::set<EndpointTag> endpoint_tags_{compute_endpoint_tag(replica_.store)};
   mutable Mutex mutex_;
   LogStatus status_ ABSL_GUARDED_BY(mutex_);
 };

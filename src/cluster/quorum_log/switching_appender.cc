@@ -50,16 +50,19 @@ Task<Result<StoredRoot>> read_root_in_time(RootTracker& roots) {
 }  // namespace
 
 SwitchingAppender::SwitchingAppender(const Replica& replica, Transport& transport, quorum::MemberLinks& links,
-                                     const LogEnd& end, AppenderCallbacks callbacks, StatusCallback on_status)
+                                     const LogEnd& end, std::set<EndpointTag> endpoint_tags,
+                                     AppenderCallbacks callbacks, StatusCallback on_status)
     : replica_(replica),
       transport_(transport),
       links_(links),
+      endpoint_tags_(std::move(endpoint_tags)),
       callbacks_(std::move(callbacks)),
       on_status_(std::move(on_status)),
       generation_(end.generation),
       next_slot_(end.free_slot),
       sent_position_(end.position),
-      attempt_nonce_(replica.roots.get_newest_root()->primary_nonce),
+      attempt_nonce_(
+          make_first_nonce(compute_endpoint_tag(replica.store), replica.roots.get_newest_root()->primary_nonce)),
       opening_backoff_(kMinOpeningDelay, kMaxOpeningDelay) {
   if (generation_.is_open()) {
     pause_time_ = get_current_time();
@@ -392,6 +395,7 @@ Task<> SwitchingAppender::trim_members() {
 
 Task<> SwitchingAppender::delete_generations() {
   const auto is_in_use = [this](quorum::GenerationId id) {
+    if (!endpoint_tags_.contains(get_endpoint_tag(id.nonce))) return true;
     // A successor may have claimed its term after an update whose reply this node has missed.
     return (generation_.is_open() && id.nonce == generation_.nonce) || id.nonce == attempt_nonce_ || is_deposed();
   };

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
+#include "cluster/quorum_log/endpoint_tag.h"
 #include "cluster/quorum_log/generation_appender.h"
 #include "cluster/quorum_log/member_selector.h"
 #include "cluster/replication/log_status.h"
@@ -20,8 +22,9 @@ class SwitchingAppender final : public LogAppender {
   using StatusCallback = absl::AnyInvocable<void(LogStatus)>;
 
   // The store has the log up to `end`. A generation that the root still names is replaced before the first batch.
+  // It deletes only generations with one of `endpoint_tags`.
   SwitchingAppender(const Replica& replica, Transport& transport, quorum::MemberLinks& links, const LogEnd& end,
-                    AppenderCallbacks callbacks, StatusCallback on_status);
+                    std::set<EndpointTag> endpoint_tags, AppenderCallbacks callbacks, StatusCallback on_status);
   ~SwitchingAppender() override { on_status_({}); }
 
   [[nodiscard]] BatchLimits get_limits() const override;
@@ -69,6 +72,7 @@ class SwitchingAppender final : public LogAppender {
   Replica replica_;
   Transport& transport_;
   quorum::MemberLinks& links_;
+  const std::set<EndpointTag> endpoint_tags_;
   AppenderCallbacks callbacks_;
   StatusCallback on_status_;
   MemberSelector selector_{links_};

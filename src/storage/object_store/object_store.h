@@ -154,6 +154,8 @@ class ObjectStore {
   [[nodiscard]] virtual std::vector<ReadFailure> list_read_failures() const { return {}; }
   // The bucket and the prefix. It omits the host, since one store can have many addresses.
   [[nodiscard]] virtual std::string get_location() const { return {}; }
+  // HOST:PORT. Clients with different ones may or may not use the same store.
+  [[nodiscard]] virtual std::string get_endpoint() const { return {}; }
 
   // Only the first call has an effect: a client never follows its prefix to another database.
   void bind_database(uint64_t database_id, KeyNamespace key_namespace);

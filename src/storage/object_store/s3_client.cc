@@ -202,6 +202,7 @@ class S3Client final : public ObjectStore {
   [[nodiscard]] std::vector<ReadFailure> list_read_failures() const override { return read_failures_->list_failures(); }
 
   [[nodiscard]] std::string get_location() const override { return url_.bucket + "/" + url_.prefix; }
+  [[nodiscard]] std::string get_endpoint() const override { return url_.address; }
 
  private:
   [[nodiscard]] std::string get_full_key(const std::string& key) const {

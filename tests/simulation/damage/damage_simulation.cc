@@ -186,7 +186,7 @@ class DamageSimulation final : private DamageContext {
       LogNodeInfos infos;
       for (const SimulatedLogNode& node : cluster.get_log_nodes())
         infos.emplace(node.address, LogNodeInfo{node.member->describe_member()});
-      repair::plan_generation(infos, store.get_location(), *plan);
+      repair::plan_generation(infos, store, *plan);
       spdlog::info("repair: {}", plan->problems.front());
       record_rare_branch(plan->may_lose_data() ? "repair discards writes" : "repair keeps all writes");
       if (plan->may_lose_data() && !lost_objects.empty()) ledger.allow_loss_after(plan->state.log.end_position);
