@@ -32,8 +32,6 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("page_store") and item.config.getoption("--store") != "page-store":
         pytest.skip("needs the page store")
-    if item.get_closest_marker("store_commits") and item.config.getoption("--log-nodes"):
-        pytest.skip("expects writes to commit in the store")
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]

@@ -46,6 +46,7 @@ class CacheAudit(Audit):
     """
 
     GROUPS = [IMPORT_GROUP, COLD_GROUP]  # noqa: RUF012
+    STARTS_IN_NEWEST_FORMAT = False
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         super().__init__(cluster, seed)
@@ -242,3 +243,4 @@ class CacheAudit(Audit):
         result = run_program(self._cluster.binary, "upgrade", *options)
         assert result.returncode == 0, result.stderr
         wait_until(lambda: all(self._get_info(node)["stored_format"] == 5 for node in self._nodes), "the format is 5")
+        self._enable_log_nodes()

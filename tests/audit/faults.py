@@ -88,6 +88,7 @@ class Audit:
 
     GROUPS = GROUPS
     EXTRA_USERS: ClassVar[dict[str, str]] = {}  # With their rights.
+    STARTS_IN_NEWEST_FORMAT = True
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
@@ -103,9 +104,8 @@ class Audit:
         self._access, self._security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
         self._nodes = self._start_nodes()
         self._client_options = self._access.get_client_options(ADMINISTRATOR)
-        if cluster.uses_log_nodes:
-            names = self._security_options.keys() & {"users_file", "tls_cert", "tls_key"}
-            cluster.enable_log_nodes({name: self._security_options[name] for name in names}, **self._client_options)
+        if self.STARTS_IN_NEWEST_FORMAT:
+            self._enable_log_nodes()
         tools = Tools(
             cluster.binary,
             format_store_url(cluster.store_port),
@@ -116,6 +116,13 @@ class Audit:
         ports = [node.port for node in self._nodes]
         self._environment = Environment(seed, ports, self._access, tools, self.GROUPS)
         self._candidates = self._nodes[:3]
+
+    def _enable_log_nodes(self) -> None:
+        """Has an effect only once, and only with --log-nodes."""
+        if self._cluster.uses_log_nodes and not self._cluster.log_nodes:
+            names = self._security_options.keys() & {"users_file", "tls_cert", "tls_key"}
+            options = {name: self._security_options[name] for name in names}
+            self._cluster.enable_log_nodes(options, **self._client_options)
 
     def _start_nodes(self) -> list[Node]:
         """The first three are promotable."""

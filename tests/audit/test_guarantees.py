@@ -75,7 +75,6 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 @pytest.mark.history(window="10s")
-@pytest.mark.store_commits  # It starts in stored format 4.
 def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
     seed = pytestconfig.getoption("--seed")
     audit = CacheAudit(cluster, seed)
@@ -112,7 +111,6 @@ def test_restores_copies_and_purges_keep_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 @pytest.mark.released
-@pytest.mark.store_commits
 def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, released_binary):
     audit = UpgradeAudit(cluster, pytestconfig.getoption("--seed"), released_binary)
     run_audit(audit, cluster, pytestconfig)

@@ -18,6 +18,7 @@ class UpgradeAudit(Audit):
     """Four nodes with far less memory than data share their disks, so each reads pages from the other version."""
 
     GROUPS = CacheAudit.GROUPS
+    STARTS_IN_NEWEST_FORMAT = False
 
     def __init__(self, cluster: Cluster, seed: int, released_binary: Path) -> None:
         self._new_binary, self._released_binary = cluster.binary, released_binary
@@ -36,7 +37,10 @@ class UpgradeAudit(Audit):
 
     def _run_rounds(self, is_long: bool) -> None:
         steps: list[Callable[[], None]] = [self._upgrade_node] * 2 + [self._downgrade_node] + [self._upgrade_node] * 3
-        for run_step in [*steps, self._upgrade_tools, self._upgrade_format]:
+        steps += [self._upgrade_tools, self._upgrade_format]
+        if self._cluster.uses_log_nodes:
+            steps += [self._enable_log_nodes, self._lose_zone]
+        for run_step in steps:
             for inject_fault in [run_step, *self._random.sample(self._list_faults(is_long=False), FAULTS_PER_STEP)]:
                 time.sleep(1)
                 self._run_fault(inject_fault)
@@ -58,6 +62,7 @@ class UpgradeAudit(Audit):
 
     def _upgrade_tools(self) -> None:
         """Lasts until the paused runs of the old version have ended."""
+        self._cluster.binary = self._new_binary
         link = self._tool_link.with_suffix(".new")
         link.symlink_to(self._new_binary)
         link.replace(self._tool_link)

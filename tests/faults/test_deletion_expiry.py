@@ -12,7 +12,7 @@ from harness.cluster import Cluster
 from harness.request_gate import GateRequestHandler, start_request_gate
 from harness.requirements import require_program
 from harness.store import format_store_url
-from harness.transfer import SHORT_RETENTION, read_tables, run_successfully, write_tables
+from harness.transfer import SHORT_RETENTION, read_objects, read_tables, replace_objects, run_successfully, write_tables
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -56,18 +56,15 @@ def start_primary_behind_gate(cluster, handler=SkewedDateHandler, date_offset_s=
     return gate, primary
 
 
-def assert_late_deletion_has_no_effect(cluster, gate, primary):
-    objects = {key: body for key in cluster.store.list_objects() if (body := cluster.store.find_object(key))}
+def assert_late_deletion_has_no_effect(cluster, gate, primary, delay_s=ROLLBACK_DELAY_S):
+    objects = read_objects(cluster)
     gate.hold_from("DELETE", "/packs/")
     primary.connect().write("TABLE.DROP", "table")
     gate.wait_until_holding()
     primary.kill()
 
-    time.sleep(ROLLBACK_DELAY_S)
-    for key in cluster.store.list_objects():
-        cluster.store.delete_object(key)
-    for key, body in objects.items():
-        cluster.store.put_object(key, body)
+    time.sleep(delay_s)
+    replace_objects(cluster, objects)
     run_successfully(cluster, "inspect", verify=True)
     gate.release_requests()
     run_successfully(cluster, "inspect", verify=True)
@@ -84,6 +81,11 @@ def assert_garbage_is_collected(cluster, primary):
 def test_late_deletion_has_no_effect_after_a_rollback(cluster, tmp_path, node_offset_s, date_offset_s):
     preload_clock_library(cluster, tmp_path)(node_offset_s)
     assert_late_deletion_has_no_effect(cluster, *start_primary_behind_gate(cluster, date_offset_s=date_offset_s))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the DELETE has not expired yet", strict=False)
+def test_late_deletion_has_no_effect_after_an_immediate_rollback(cluster):
+    assert_late_deletion_has_no_effect(cluster, *start_primary_behind_gate(cluster), delay_s=0)
 
 
 def test_late_unsigned_deletion_has_no_effect_after_a_rollback(cluster):

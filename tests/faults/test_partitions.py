@@ -13,26 +13,25 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
-@pytest.mark.store_commits
 def test_followers_cut_off_from_the_primary_stay_fresh_from_the_store(scenario, direction):
     for primary in scenario.run_rounds(promotable_count=0, use_proxies=True):
         primary.peer_proxy.block(direction)
         scenario.hold_fault()
         _, position = scenario.write_marker()
         for follower in scenario.get_other_nodes(primary):
-            scenario.assert_markers(follower)
+            scenario.assert_markers_without_stream(follower)
             follower.wait_for_checkpoint(position)
         primary.peer_proxy.heal()
 
 
-@pytest.mark.store_commits
 def test_candidate_cut_off_from_the_primary(scenario, direction):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.peer_proxy.block(direction)
         scenario.hold_fault()
         scenario.write_marker()
+        scenario.assert_markers(scenario.find_primary())
         for node in scenario.nodes:
-            scenario.assert_markers(node)
+            scenario.assert_markers_without_stream(node)
         primary.peer_proxy.heal()
 
 

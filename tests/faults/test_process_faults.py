@@ -33,15 +33,17 @@ def test_primary_killed_and_replaced(scenario):
         primary.restart()
 
 
-@pytest.mark.store_commits
 def test_primary_killed_without_a_candidate(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         primary.kill()
         scenario.hold_fault()
         for follower in scenario.get_other_nodes(primary):
             assert follower.has_info(role="follower")
-            scenario.assert_markers(follower)
-            call_until_answered(follower, "TABLE.LIST", "MAXSTALE", 1000)
+            scenario.assert_markers_without_stream(follower)
+            if scenario.cluster.log_nodes:
+                follower.connect().expect_error("STALE", "TABLE.LIST", "MAXSTALE", 1000, "WAIT", 100)
+            else:
+                call_until_answered(follower, "TABLE.LIST", "MAXSTALE", 1000)
         primary.restart()
 
 
@@ -131,13 +133,12 @@ def test_candidate_paused_past_the_failover_timeout_does_not_take_over(scenario)
         assert scenario.find_primary() is primary
 
 
-@pytest.mark.store_commits
 def test_primary_paused_without_a_candidate(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         primary.pause()
         scenario.hold_fault()
         for follower in scenario.get_other_nodes(primary):
-            scenario.assert_markers(follower)
+            scenario.assert_markers_without_stream(follower)
         primary.resume()
 
 

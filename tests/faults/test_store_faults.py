@@ -84,7 +84,6 @@ def test_primary_that_cannot_checkpoint_loses_nothing(scenario):
 
 
 @pytest.mark.parametrize("failure", ["paused", pytest.param("killed", marks=pytest.mark.sanitizer)])
-@pytest.mark.store_commits
 def test_store_outage(scenario, failure):
     for _ in scenario.run_rounds(memory_cache="1GiB"):
         store = scenario.cluster.store
@@ -97,18 +96,22 @@ def test_store_outage(scenario, failure):
 
         store.pause() if failure == "paused" else store.kill()
         reply = writer.call("ROW.PUT", MARKER_TABLE, "during the outage", "value")
-        assert get_error_code(reply) in ("INDETERMINATE", "UNAVAILABLE", "READONLY")
+        has_log_nodes = bool(scenario.cluster.log_nodes)
+        expected_codes = [None] if has_log_nodes else ["INDETERMINATE", "UNAVAILABLE", "READONLY"]
+        assert get_error_code(reply) in expected_codes
         for _ in range(4 if scenario.is_long else 1):
             scenario.hold_fault()
             for client in clients:
                 assert client.read("ROW.GET", MARKER_TABLE, key).result == key.encode()
-                client.expect_error("STALE", "ROW.GET", MARKER_TABLE, key, "MAXSTALE", 1000, "WAIT", 100)
+                if has_log_nodes:
+                    assert client.read_latest("ROW.GET", MARKER_TABLE, "during the outage") == b"value"
+                else:
+                    client.expect_error("STALE", "ROW.GET", MARKER_TABLE, key, "MAXSTALE", 1000, "WAIT", 100)
             scenario.workload.wait_for_progress(needs_writes=False)
         store.resume() if failure == "paused" else store.restart()
         store.wait_until_serving()
 
 
-@pytest.mark.store_commits
 def test_writes_during_a_store_outage_use_bounded_memory(cluster):
     primary = cluster.start_primary(write_timeout="200ms")
     primary.connect().write("TABLE.CREATE", "table")
@@ -116,10 +119,11 @@ def test_writes_during_a_store_outage_use_bounded_memory(cluster):
     cluster.store.pause()
     clients = [primary.connect() for _ in range(32)]
     value, batch_count = bytes(4 << 20), 16
+    expected_codes = {"INDETERMINATE", "UNAVAILABLE", "READONLY", *([None] if cluster.log_nodes else [])}
     for batch_index in range(batch_count):
         for client in clients:
             client.send("ROW.PUT", "table", batch_index, value)
-        assert {get_error_code(client.receive()) for client in clients} <= {"INDETERMINATE", "UNAVAILABLE", "READONLY"}
+        assert {get_error_code(client.receive()) for client in clients} <= expected_codes
     assert primary.get_resident_bytes() - resident_bytes < len(value) * len(clients) * batch_count / 2
     cluster.store.resume()
     assert call_until_answered(primary, "TABLE.TRUNCATE", "table") > 0
@@ -146,12 +150,11 @@ def test_silently_dropped_store_connections_are_replaced_together(cluster):
     assert [get_error_code(reply) for reply in replies[2:]] == [None] * 3
 
 
-@pytest.mark.store_commits
 def test_primary_that_can_only_read_the_store_is_replaced(scenario):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.store_proxy.reject_requests("PUT")
         scenario.write_marker(scenario.get_other_nodes(primary))
-        scenario.assert_markers(primary)
+        scenario.assert_markers_without_stream(primary)  # It cannot write the challenge for its successor.
         primary.store_proxy.heal()
 
 

@@ -124,6 +124,18 @@ class Scenario:
         rows = call_until_answered(node, "ROW.SCAN", MARKER_TABLE, "TO", "a", "LIMIT", MAX_LIMIT, *LATEST)[2]
         assert rows[::2] == [b"%06d" % index for index in range(self._marker_count)], node
 
+    def assert_markers_without_stream(self, node: Node) -> None:
+        """For a node that gets no proofs from a primary. With log nodes, it has no others, and must refuse instead."""
+        if not self.cluster.log_nodes:
+            return self.assert_markers(node)
+        with node.connect() as client:
+            reply = client.call("ROW.SCAN", MARKER_TABLE, "TO", "a", "LIMIT", MAX_LIMIT, "LATEST", "WAIT", 500)
+        # A takeover, or a return of the writes to the store, allows proofs again.
+        if get_error_code(reply) not in ("STALE", "LOADING"):
+            assert not get_error_code(reply), reply
+            assert reply[2][::2] == [b"%06d" % index for index in range(self._marker_count)], node
+        return None
+
     def wait_for_log_collection(self) -> None:
         """Returns once every segment that the newest term has now was collected."""
         store = self.cluster.store

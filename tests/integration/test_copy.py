@@ -151,7 +151,7 @@ def test_copy_overwrites_no_other_database_and_no_started_copy(cluster, backup):
     restored.connect().write("ROW.PUT", "t", "key", "only in the log")
     restored.kill()
     expect_refusal(cluster, backup, "has had a primary")
-    source.kill()
+    assert source.stop() == 0  # It leaves nothing on log nodes.
     expect_refusal(cluster, cluster, "did not make from")
     expect_refusal(backup, cluster, "did not make from")
 
@@ -174,8 +174,14 @@ def test_copy_of_a_past_position_and_of_a_stopped_database(cluster, backup, tmp_
 
     position = client.write("ROW.PUT", "shop:0", "last", "only in the log")
     tables[b"shop:0"] = {b"last": b"only in the log"}
+    assert client.call("LOG.WAIT", position, "WAIT", 30_000) == position
     primary.kill()
-    assert copy_database(cluster, backup)["position"] == position
+    if cluster.log_nodes:  # They might have later writes.
+        refusal = run_command(cluster, "copy", to=format_store_url(backup.store_port))
+        assert (refusal.returncode, f"with --position {position}" in refusal.stderr) == (1, True), refusal.stderr
+    assert (
+        copy_database(cluster, backup, **({"position": position} if cluster.log_nodes else {}))["position"] == position
+    )
 
     restored_url = format_store_url(cluster.store_port) + "-restored"
     run_successfully(backup, "copy", to=restored_url)

@@ -8,8 +8,17 @@ import pytest
 import fstore
 from harness.cluster import Cluster
 from harness.router import start_router
+from harness.scenario import call_until_answered
 from harness.store import format_store_url
-from harness.transfer import read_tables, run_command, run_successfully, write_shuffled_file, write_tables
+from harness.transfer import (
+    read_objects,
+    read_tables,
+    replace_objects,
+    run_command,
+    run_successfully,
+    write_shuffled_file,
+    write_tables,
+)
 from harness.waiting import wait_until
 
 TABLES = {b"orders": {b"1001": b"placed"}}
@@ -21,14 +30,6 @@ def start_original(cluster, **options):
     position = write_tables(primary.connect(), TABLES)
     primary.wait_for_checkpoint(position)
     return primary, position
-
-
-def read_objects(cluster):
-    """The root comes first, so that the objects which it names are listed."""
-    root = cluster.store.get_object("root")
-    return {key: body for key in cluster.store.list_objects() if (body := cluster.store.find_object(key))} | {
-        "root": root
-    }
 
 
 def duplicate_prefix(cluster):
@@ -104,18 +105,36 @@ def test_duplicate_with_the_same_bucket_and_prefix_refuses_the_later_tokens_of_t
         store = other.start_store()
         for key, body in read_objects(cluster).items():
             store.put_object(key, body)
-        token = original.connect().write("ROW.PUT", "orders", "1001", "paid")
+        if cluster.log_nodes:  # The original may erase the generation before the duplicate has read it.
+            other.accept_loss_of_log()
         client = other.start_primary().connect()
+        token = original.connect().write("ROW.PUT", "orders", "1001", "paid")
         client.write("ROW.PUT", "orders", "2001", "placed")
         client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
 
 
+def test_follower_of_a_duplicate_with_the_same_bucket_and_prefix_ignores_the_nodes_of_the_original(cluster, tmp_path):
+    cluster.uses_log_nodes = False  # With them, a follower needs a primary.
+    original, _ = start_original(cluster)
+    (tmp_path / "other").mkdir()
+    with closing(Cluster(cluster.binary, tmp_path / "other")) as other:
+        store = other.start_store()
+        for key, body in read_objects(cluster).items():
+            store.put_object(key, body)
+        original.connect().write("ROW.PUT", "orders", "1001", "paid")
+        assert other.start_follower().connect().read_latest("ROW.GET", "orders", "1001") == b"placed"
+
+
 def roll_back(cluster, primary, objects):
+    """Log nodes lose their disks too, or they would supply the last writes again."""
     primary.kill()
-    for key in cluster.store.list_objects():
-        cluster.store.delete_object(key)
-    for key, body in objects.items():
-        cluster.store.put_object(key, body)
+    replace_objects(cluster, objects)
+    for node in cluster.log_nodes:
+        node.kill()
+        cluster.get_log_file_path(node).unlink()
+        node.restart()
+    if cluster.log_nodes:
+        cluster.accept_loss_of_log()
     primary.restart()
     primary.wait_until_primary()
 
@@ -146,6 +165,7 @@ def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
             assert client.read("ROW.GET", "orders", "1001", "AFTER", token, "WAIT", 60_000).result == b"placed"
         for token in lost_tokens:
             client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
+            client.expect_error("DIVERGED", "LOG.WAIT", token)
 
     for server in [primary, early_follower, start_router(cluster)]:
         check_tokens(server.connect())
@@ -157,6 +177,21 @@ def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
     run_successfully(cluster, "copy", to=url)
     check_tokens(cluster.start_primary(store=url).connect())
     assert "the source has lost writes" in run_command(cluster, "copy", to=backup_url).stderr
+
+
+@pytest.mark.parametrize(
+    "stored_format",
+    [5, pytest.param(4, marks=pytest.mark.xfail(raises=AssertionError, reason="format 4 has no gaps", strict=True))],
+)
+def test_router_that_runs_through_a_rollback_refuses_only_the_lost_token(cluster, stored_format):
+    primary, _ = start_original(cluster, create_format=stored_format)
+    router = start_router(cluster)
+    objects = read_objects(cluster)
+    token = call_until_answered(router, "ROW.PUT", "orders", "1001", "paid")
+    roll_back(cluster, primary, objects)
+    call_until_answered(router, "ROW.PUT", "orders", "2001", "placed")
+    assert call_until_answered(router, "ROW.GET", "orders", "1001")[2] == b"placed"
+    router.connect().expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
 
 
 def test_history_spans_the_gap_of_a_term(cluster):

@@ -150,13 +150,17 @@ def test_replay_survives_corrupt_replies_and_fails_on_a_lost_segment(cluster):
     client = primary.connect()
     client.write("TABLE.CREATE", "t")
     rows = {b"key%d" % index: b"%d" % index for index in range(100)}
-    position = max(client.write("ROW.PUT", "t", *row) for row in rows.items())
+    for index, row in enumerate(rows.items()):
+        position = client.write("ROW.PUT", "t", *row)
+        if index % 4 == 0:  # Log nodes would otherwise join all writes into one segment.
+            client.write("LOG.WAIT", position, "WAIT", 30_000)
     primary.wait_for_checkpoint(position)
     rule = {"probability": 0.1, "methods": ["GET"], "key_contains": "log/"}
     cluster.page_store.set_faults(rule | {"fault": "corrupt_body"}, rule | {"fault": "status_503"})
     assert export_tables(cluster, position=position) == {b"t": rows}
     cluster.page_store.set_faults()
-    lost_key = sorted(cluster.store.list_objects("log/"))[50]
+    keys = sorted(cluster.store.list_objects("log/"))
+    lost_key = keys[len(keys) // 2]
     cluster.store.delete_object(lost_key)
     assert_failure(cluster, lost_key, "restore", position=position, replace=True)
     assert read_tables(client) == {b"t": rows}

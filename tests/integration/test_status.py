@@ -35,7 +35,7 @@ def get_states(report):
 @pytest.mark.sanitizer
 def test_every_node_is_shown_with_its_load(cluster):
     primary = cluster.start_primary()
-    idle, busy = cluster.start_follower(), cluster.start_follower()
+    idle, busy = cluster.start_follower(promotable=bool(cluster.log_nodes)), cluster.start_follower()
     position = primary.connect().write("TABLE.CREATE", "table")
     is_stopped = threading.Event()
 
@@ -70,7 +70,7 @@ def test_every_node_is_shown_with_its_load(cluster):
 
 def test_failed_nodes_stay_visible(cluster):
     primary = cluster.start_primary()
-    paused, follower = cluster.start_follower(), cluster.start_follower()
+    paused, follower = cluster.start_follower(promotable=bool(cluster.log_nodes)), cluster.start_follower()
     wait_for_report(cluster, "healthy", node_count=3)
     paused.pause()
     report = wait_for_report(cluster, "degraded", "--timeout", "500ms")
