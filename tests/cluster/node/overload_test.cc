@@ -69,7 +69,11 @@ TEST_F(OverloadTest, SmallWritesCommitWhileSeveralClientsFloodTheSameTable) {
     commit_write({"ROW.PUT", "other", "k", std::string(500, 'v')});
     EXPECT_LT(get_time() - start_time, 100ms);
   }
-  EXPECT_THAT(wait_for_reply(replies.back()).value.text, testing::HasSubstr("faster than checkpoints"));
+  // The order of arrival decides which clients get the room that is left.
+  const auto is_refused = [&](const Future<Response>& reply) {
+    return wait_for_reply(reply).value.text.find("faster than checkpoints") != std::string::npos;
+  };
+  EXPECT_GT(std::ranges::count_if(replies, is_refused), replies.size() * 3 / 4);
   EXPECT_LT(get_snapshot(0)->get_overlay_bytes(), 3 * kMiB);
 }
 
