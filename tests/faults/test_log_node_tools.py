@@ -6,9 +6,9 @@ from datetime import UTC, datetime
 
 import pytest
 
-from harness.log_node import GenerationClient, MessageType
 from harness.client import get_error_code
 from harness.cluster import Cluster
+from harness.log_node import GenerationClient, MessageType
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.store import format_store_url
 from harness.transfer import (

@@ -143,7 +143,8 @@ class RepairCommand {
     if (!plan->is_root_current && !plan->truncates_log() && !addresses.empty()) {
       const uint64_t database_id = plan->newest_root.get_public_id(store_.get_location());
       infos = run_with_transport<LogNodeInfos>([&](Transport& transport) {
-        return repair::remove_unfinished_overlaps(transport, log_node_infos_, database_id, plan->state.log.end_slot.sequence, options_.timeout);
+        return repair::remove_unfinished_overlaps(transport, log_node_infos_, database_id,
+                                                  plan->state.log.end_slot.sequence, options_.timeout);
       });
       FSTORE_RETURN_IF_ERROR(infos);
     }

@@ -14,7 +14,7 @@ class FollowerTest : public ClusterFixture {
 
   // Restarts node 1 and returns the number of sequential store requests before it serves.
   int64_t count_cold_start_rounds() {
-    constexpr Duration kLatency = 100ms;
+    constexpr Duration kLatency = 400ms;  // Above the one wait for the nodes that it cannot reach.
     get_cluster().isolate_node(1);
     get_store(1).set_latency(kLatency);
     const TimePoint start_time = get_time();

@@ -89,16 +89,25 @@ TEST_F(StreamTest, FollowerSkipsUnknownMessages) {
   options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
   start_cluster();
   get_node(0).crash();
-  size_t connection_count = 0;
-  get_cluster().get_network().start_listening(get_node(0).get_address(),
-                                              [&](std::unique_ptr<Channel> channel, ChannelKind /*kind*/) {
-                                                ++connection_count;
-                                                channel_ = std::move(channel);
-                                              });
-  ASSERT_TRUE(run_until([&] { return channel_ != nullptr; }));
+  std::vector<std::unique_ptr<Channel>> channels;
+  get_cluster().get_network().start_listening(
+      get_node(0).get_address(),
+      [&](std::unique_ptr<Channel> channel, ChannelKind /*kind*/) { channels.push_back(std::move(channel)); });
+  // The follower also connects to ask for the end of the log.
+  const auto accept_subscriptions = [&] {
+    size_t count = 0;
+    for (std::unique_ptr<Channel>& channel : std::exchange(channels, {})) {
+      if (!has_message_type<Subscribe>(*run_task(channel->receive_message(1s)).value())) continue;
+      channel_ = std::move(channel);
+      ++count;
+    }
+    return count;
+  };
+  while (accept_subscriptions() == 0) ASSERT_TRUE(run_until([&] { return !channels.empty(); }));
   channel_->send_message(encode_message(Hello{5, kNewestStoredFormat, FollowerMessages::list_types()}));
   for (int index = 0; index < 30; ++index, run_for(100ms)) channel_->send_message(encode_message(UnknownMessage()));
-  EXPECT_EQ(connection_count, 1);
+  get_cluster().get_network().stop_listening(get_node(0).get_address());
+  EXPECT_EQ(accept_subscriptions(), 0);
 }
 
 }  // namespace

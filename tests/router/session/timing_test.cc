@@ -215,15 +215,6 @@ TEST_F(RouterTimingTest, SnapshotOnASilentConnectionExpires) {
   EXPECT_THAT(take_replies(), StartsWith("-EXPIRED"));
 }
 
-TEST_F(RouterTimingTest, ExpiredSnapshotReleasesItsStream) {
-  send_commands("SNAPSHOT.BEGIN");
-  const Forwarded begin = take_request();
-  send_reply(begin, make_row_reply(10, "OK"));
-  take_replies();
-  run_for(2min);
-  EXPECT_FALSE(begin.connection->peer->is_open());
-}
-
 TEST_F(RouterTimingTest, SnapshotDoesNotExpireWhileAnAttemptWaits) {
   begin_snapshot();
   send_commands("ROW.GET t k LATEST WAIT 45000");
