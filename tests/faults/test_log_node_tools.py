@@ -172,10 +172,7 @@ def test_duplicate_in_another_store_leaves_the_generations_of_its_original(clust
 def test_successor_deletes_the_generation_of_a_verified_primary_with_another_store_address(cluster):
     primary, _ = start_database(cluster, use_proxies=True)
     follower = cluster.start_follower(promotable=True)
-    wait_until(lambda: follower.connect().read_latest("ROW.GET", "orders", "1"), "the follower has the stream")
-    wait_until(
-        lambda: follower.get_info()["log_stored_position"] >= primary.get_info()["applied_position"], "heartbeat"
-    )
+    assert scan_orders(follower) == [b"stored"]
     primary.kill()
     follower.wait_until_primary()
     follower.connect().write("ROW.PUT", "orders", "2", "later")

@@ -61,12 +61,14 @@ Task<Status> QuorumLog::check_takeover() {
                        status.error().message);
 }
 
-void QuorumLog::note_stored_slot(LogSlot slot) {
-  StoreLog::note_stored_slot(slot);
+// Only a verified primary's term is noted.
+void QuorumLog::note_started_term(Term term) {
+  StoreLog::note_started_term(term);
+  if (term == tagged_term_) return;
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
-  if (root->generation.is_open() && root->generation.term == slot.term) {
-    endpoint_tags_.insert(get_endpoint_tag(root->generation.nonce));
-  }
+  if (!root->generation.is_open() || root->generation.term != term) return;
+  endpoint_tags_.insert(get_endpoint_tag(root->generation.nonce));
+  tagged_term_ = term;
 }
 
 std::unique_ptr<LogAppender> QuorumLog::open_appender(const LogEnd& end, AppenderCallbacks callbacks) {

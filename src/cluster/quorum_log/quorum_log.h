@@ -20,7 +20,7 @@ class QuorumLog final : public StoreLog {
   // until the appender replaces it.
   Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
   Task<Status> check_takeover() override;
-  void note_stored_slot(LogSlot slot) override;
+  void note_started_term(Term term) override;
   std::unique_ptr<LogAppender> open_appender(const LogEnd& end, AppenderCallbacks callbacks) override;
 
   // Thread-safe. It has only the fields that a primary knows.
@@ -32,6 +32,7 @@ class QuorumLog final : public StoreLog {
   quorum::MemberLinks links_;
   // Of this node, and of the primaries that have proven to it that they use the same store.
   std::set<EndpointTag> endpoint_tags_{compute_endpoint_tag(replica_.store)};
+  Term tagged_term_ = 0;  // The last one whose primary's tag was added.
   mutable Mutex mutex_;
   LogStatus status_ ABSL_GUARDED_BY(mutex_);
 };
