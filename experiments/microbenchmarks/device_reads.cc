@@ -108,7 +108,7 @@ class FollowerModel {
     TreeBuilder builder(disk_);
     for (TableNumber table = 0; table < dataset_.get_table_count(); ++table) {
       const uint32_t row_count = next_keys_.emplace_back(dataset_.get_row_count(table));
-      for (KeyNumber key = 0; key < row_count; ++key) builder.add_row(format_key(key), values_.generate_value(table));
+      for (KeyNumber key = 0; key < row_count; ++key) builder.add_row({format_key(key), values_.generate_value(table)});
       snapshot_.handles.insert_or_assign(get_table_id(table), new TableHandle({builder.finish_tree()}));
       disk_.take_changes(table);
     }

@@ -77,7 +77,7 @@ class DatasetImporter {
         const std::span<char> value = values.generate_mutable_value(table);
         stamp.stamp_value(row, value);
         const history::KeyText key = history::format_key(row.key, options_.name_formats.keys);
-        tree.add_row({key.data(), key.size()}, {value.data(), value.size()});
+        tree.add_row({{key.data(), key.size()}, {value.data(), value.size()}});
         byte_count += value.size();
       }
       progress_.add_bytes(byte_count);

@@ -6,20 +6,20 @@
 
 namespace fstore {
 
-void TreeBuilder::add_row(std::string_view key, std::string_view value, bool is_deleted) {
-  const size_t stored_size = get_stored_size(Row{key, value});
+void TreeBuilder::add_row(const Row& row) {
+  const size_t stored_size = get_stored_size(row);
   if (leaf_bytes_ + stored_size > page_bytes_) write_leaf();
   leaf_bytes_ += stored_size;
   ++row_count_;
   if (stored_size > page_bytes_) {
-    rows_.push_back({key, value, is_deleted});
+    rows_.push_back(row);
     write_leaf();
     return;
   }
   if (rows_.empty()) row_bytes_.reserve(page_bytes_);
   const size_t offset = row_bytes_.size();
-  const char* copy = row_bytes_.append(key).append(value).data() + offset;
-  rows_.push_back({{copy, key.size()}, {copy + key.size(), value.size()}, is_deleted});
+  const char* copy = row_bytes_.append(row.key).append(row.value).data() + offset;
+  rows_.push_back({{copy, row.key.size()}, {copy + row.key.size(), row.value.size()}, row.is_deleted, row.deadline_ms});
 }
 
 void TreeBuilder::add_fragment(TreeFragment fragment) {
@@ -28,7 +28,7 @@ void TreeBuilder::add_fragment(TreeFragment fragment) {
   byte_count_ += fragment.byte_count;
   for (auto& [first_key, subtree] : fragment.entries) {
     for (size_t level = 0; level < subtree.level && level < levels_.size(); ++level) write_parent(level);
-    add_subtree(subtree.level, {std::move(first_key), subtree.page});
+    add_subtree(subtree.level, {std::move(first_key), subtree.page, subtree.min_deadline_ms});
   }
 }
 
@@ -47,7 +47,8 @@ TreeFragment TreeBuilder::finish_fragment() {
   TreeFragment fragment{{}, std::exchange(row_count_, 0), std::exchange(byte_count_, 0)};
   for (; !levels_.empty(); levels_.pop_back()) {
     for (ChildEntry& child : levels_.back().pages) {
-      fragment.entries.push_back({std::move(child.first_key), {child.page, static_cast<uint8_t>(levels_.size() - 1)}});
+      fragment.entries.push_back(
+          {std::move(child.first_key), {child.page, static_cast<uint8_t>(levels_.size() - 1), child.min_deadline_ms}});
     }
   }
   return fragment;
@@ -82,7 +83,7 @@ void TreeBuilder::add_subtree(size_t level, ChildEntry child) {
 
 ChildEntry TreeBuilder::write_page(std::string_view first_key, PageLifetime lifetime) {
   byte_count_ += page_.size();
-  return {std::string(first_key), sink_.write_page(page_, lifetime)};
+  return {std::string(first_key), sink_.write_page(page_, lifetime), PageView(page_.data()).find_min_deadline_ms()};
 }
 
 }  // namespace fstore

@@ -31,7 +31,7 @@ class TreeBuilder {
       : sink_(sink), page_bytes_(page_bytes) {}
 
   // With a deletion, the tree can only be a run.
-  void add_row(std::string_view key, std::string_view value, bool is_deleted = false);
+  void add_row(const Row& row);
   // Links the pages of `fragment` into the tree without reading them.
   void add_fragment(TreeFragment fragment);
 

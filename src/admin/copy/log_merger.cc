@@ -28,6 +28,8 @@ Status sort_log(DatabaseClient& source, const Root& root, const HistoryTarget& t
       for (const Operation& operation : record) {
         if (operation.changes_schema()) {
           apply_schema_change(operation, catalog);
+        } else if (operation.type == OperationType::kSetLogTime) {
+          catalog.log_time_ms = operation.deadline_ms;
         } else {
           FSTORE_RETURN_IF_ERROR(sorter.add_operation(operation));
         }

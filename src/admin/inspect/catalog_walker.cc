@@ -93,7 +93,7 @@ Task<Status> CatalogWalker::read_range(ByteRange range, std::span<PendingPage> p
     std::string buffer;
     for (size_t index = 0; index < pages.size(); ++index) {
       if (is_done[index]) continue;
-      const auto& [reference, level] = pages[index].subtree;
+      const auto& [reference, level, min_deadline_ms] = pages[index].subtree;
       const std::string_view stored_bytes =
           std::string_view(*bytes).substr(std::min(reference.offset - range.offset, bytes->size()), reference.length);
       Result<PageView> page = open_ordered_page(stored_bytes, reference, buffer);

@@ -44,7 +44,7 @@ PackCheck check_pack(std::string_view bytes, const PackUsage& usage, std::span<c
     if (!page && corrupt_count++ == 0) check.problems.push_back(page.error().message);
     offset += entry.length;
     for (; !expected.empty() && expected.front().offset < offset; expected = expected.subspan(1)) {
-      if (page && expected.front() == ExpectedPage({reference, page->get_level()})) {
+      if (page && expected.front() == ExpectedPage({reference, page->get_level(), page->find_min_deadline_ms()})) {
         check.expected_bytes += entry.length;
         continue;
       }

@@ -13,7 +13,7 @@ struct ExpectedPage {
   explicit ExpectedPage(const Subtree& subtree);
 
   uint32_t offset;
-  uint32_t fingerprint;  // Of the whole reference and the level.
+  uint32_t fingerprint;  // Of the whole reference, the level and the earliest deadline.
 
   auto operator<=>(const ExpectedPage&) const = default;
 };

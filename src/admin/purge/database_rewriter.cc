@@ -44,11 +44,9 @@ class DatabaseRewriter {
         options_(std::move(options)) {}
 
   Task<Result<RewriteSummary>> run() {
-    const Result<Position> position = co_await retry([&] { return find_log_end(); });
-    FSTORE_CO_RETURN_IF_ERROR(position);
-    FSTORE_CO_RETURN_IF_ERROR(co_await retry([&] { return load_catalog(*position); }));
-    summary_.first_checkpoint = catalog_.checkpoint;
     if (options_.table_prefix) summary_.table_prefixes = {*options_.table_prefix};
+    FSTORE_CO_RETURN_IF_ERROR(co_await load_first_checkpoint());
+    FSTORE_CO_RETURN_IF_ERROR(co_await delete_expired_rows());
     FSTORE_CO_RETURN_IF_ERROR(co_await merge_tables());
     // Every live page now has only rows that existed at the first checkpoint or later, so it may be moved as it is.
     FSTORE_CO_RETURN_IF_ERROR(co_await rewrite_packs());
@@ -88,10 +86,34 @@ class DatabaseRewriter {
     co_return Status();
   }
 
+  Task<Status> load_first_checkpoint() {
+    const Result<Position> position = co_await retry([&] { return find_log_end(); });
+    FSTORE_CO_RETURN_IF_ERROR(position);
+    FSTORE_CO_RETURN_IF_ERROR(co_await retry([&] { return load_catalog(*position); }));
+    summary_.first_checkpoint = catalog_.checkpoint;
+    co_return Status();
+  }
+
+  [[nodiscard]] bool is_selected(const CatalogEntry& table) const {
+    return options_.table_prefix && table.name.starts_with(*options_.table_prefix);
+  }
+
+  // An expired row stays in its page until a sweep has logged its deletion.
+  Task<Status> delete_expired_rows() {
+    std::vector<WorkItem> items;
+    for (const auto& [id, table] : catalog_.tables) {
+      if (!is_selected(table) || !has_expired(table.descriptor.find_min_deadline_ms(), catalog_.log_time_ms)) continue;
+      items.push_back({id, table.descriptor.base.byte_count + count_run_bytes(table.descriptor)});
+    }
+    if (items.empty()) co_return Status();
+    FSTORE_CO_RETURN_IF_ERROR(co_await run_items(PurgeStep::kExpire, items));
+    co_return co_await load_first_checkpoint();
+  }
+
   Task<Status> merge_tables() {
     std::vector<WorkItem> items;
     for (const auto& [id, table] : catalog_.tables) {
-      if (!options_.table_prefix || !table.name.starts_with(*options_.table_prefix)) continue;
+      if (!is_selected(table)) continue;
       tables_.insert(id);
       if (!table.descriptor.runs.empty()) items.push_back({id, estimate_merge_bytes(table.descriptor)});
     }
@@ -131,7 +153,9 @@ class DatabaseRewriter {
 
   // Each request names all pending items, so a new primary continues with them.
   Task<Status> run_items(PurgeStep step, std::span<const WorkItem> waiting) {
-    const std::string_view activity = step == PurgeStep::kMerge ? "merging tables" : "rewriting packs";
+    const std::string_view activity = step == PurgeStep::kExpire  ? "deleting expired rows"
+                                      : step == PurgeStep::kMerge ? "merging tables"
+                                                                  : "rewriting packs";
     const size_t item_count = waiting.size();
     std::vector<WorkItem> pending;
     TimePoint admission_time = get_current_time();
@@ -147,7 +171,7 @@ class DatabaseRewriter {
         const uint64_t id = pending.front().id;
         co_return make_error(ErrorCode::kUnavailable,
                              "{}: no progress on '{}' within --timeout; fstore inspect --verify finds damaged pages",
-                             activity, step == PurgeStep::kMerge ? catalog_.tables.at(id).name : get_pack_key(id));
+                             activity, step != PurgeStep::kRewrite ? catalog_.tables.at(id).name : get_pack_key(id));
       }
       if (now - log_time >= kProgressInterval) {
         log_time = now;

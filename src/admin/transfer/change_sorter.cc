@@ -10,9 +10,6 @@ constexpr size_t kSortBufferBytes = 128 * kMiB;
 constexpr size_t kMergeBufferBytes = 64 * kMiB;
 constexpr size_t kMaxChangedTableCount = size_t{1} << 22;  // The range of RowHeader::table_index.
 constexpr RowOrder kNewestFirst{.prefers_last = true};
-// The first byte of a value in the sort.
-constexpr char kPutTag = 'P';
-constexpr char kDeletionTag = 'D';
 
 }  // namespace
 
@@ -24,8 +21,7 @@ Status ChangeSorter::add_operation(const Operation& operation) {
   if (table_index >= kMaxChangedTableCount) {
     return make_error(ErrorCode::kInvalidArgument, "the log changes more than {} tables", kMaxChangedTableCount);
   }
-  value_.assign(1, operation.type == OperationType::kPutRow ? kPutTag : kDeletionTag).append(operation.value);
-  return buffer_->add_row({table_index, operation.key}, value_, {.line = operation_count_++});
+  return buffer_->add_row(table_index, operation.get_row(), {.line = operation_count_++});
 }
 
 Status ChangeSorter::write_runs(PageSink& sink, absl::FunctionRef<TableDescriptor*(TableId)> begin_table,
@@ -52,8 +48,7 @@ Status ChangeSorter::write_runs(PageSink& sink, absl::FunctionRef<TableDescripto
       descriptor = begin_table(tables[key.table_index]);
     }
     last_key = key.key;
-    if (descriptor != nullptr)
-      builder.add_row(key.key, row.get_value().substr(1), row.get_value().front() == kDeletionTag);
+    if (descriptor != nullptr) builder.add_row(row.get_row());
     return check_progress();
   }));
   finish_run();

@@ -26,7 +26,6 @@ class ChangeSorter {
   std::unique_ptr<SortBuffer> buffer_;
   boost::unordered_flat_map<TableId, uint32_t> table_indexes_;
   uint64_t operation_count_ = 0;
-  std::string value_;
 };
 
 }  // namespace fstore::transfer

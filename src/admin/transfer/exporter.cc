@@ -44,7 +44,7 @@ class SliceExporter {
     RecordEncoder encoder(format_);
     return read_slice(source_, slice, [&](const TableRange& range, std::span<const Row> rows) {
       for (const Row& row : rows) {
-        encoder.append_record(encoded.records, {range.table->name, row.key, row.value});
+        encoder.append_record(encoded.records, {range.table->name, row.key, row.value, true, row.deadline_ms});
         encoded.page_bytes += get_stored_size(row);
       }
       encoded.row_count += rows.size();

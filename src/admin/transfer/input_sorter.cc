@@ -81,7 +81,7 @@ class ChunkSorter {
       std::vector<uint32_t> declared_tables;
       FSTORE_RETURN_IF_ERROR(parse_chunk(options_.input, chunk, [&](const Record& record, Origin origin) {
         return tables.find_index(record.table).and_then([&](uint32_t index) {
-          if (record.has_row) return rows.add_row({index, record.key}, record.value, origin);
+          if (record.has_row) return rows.add_row(index, {record.key, record.value, false, record.deadline_ms}, origin);
           declared_tables.push_back(index);
           return Status();
         });

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "storage/format/types.h"
+
 namespace fstore::transfer {
 
 // The last two are the output of PostgreSQL's COPY, and are only imported.
@@ -16,12 +18,15 @@ struct Record {
   std::string_view key;
   std::string_view value;
   bool has_row = true;
+  uint64_t deadline_ms = kNoDeadlineMs;
 };
 
 enum Field : uint8_t { kTableField, kKeyField, kValueField, kEncodingField, kFieldCount };
 inline constexpr std::array<std::string_view, kFieldCount> kFieldNames = {"table", "key", "value", "encoding"};
 
-// The field `encoding` is a list of words: kNoRowWord, or a field's name followed by one of the suffixes.
+// The field `encoding` is a list of words: kNoRowWord, kDeadlinePrefix followed by a Unix time in milliseconds, or a
+// field's name followed by one of the suffixes.
+inline constexpr std::string_view kDeadlinePrefix = "expires:";
 inline constexpr std::string_view kNoRowWord = "no-row";
 inline constexpr std::string_view kBase64Suffix = ":base64";
 // The field has an extra leading apostrophe, which keeps a spreadsheet from evaluating it.

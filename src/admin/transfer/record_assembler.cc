@@ -1,12 +1,19 @@
 #include "admin/transfer/record_assembler.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "admin/transfer/text.h"
 #include "storage/format/types.h"
 
 namespace fstore::transfer {
+namespace {
+
+// In 1973. A lower value is a duration or a time in seconds, and its row would silently expire at once.
+constexpr uint64_t kMinDeadlineMs = 100'000'000'000;
+
+}  // namespace
 
 std::optional<size_t> FieldMapping::find_key_column(std::string_view name) const {
   for (size_t index = 0; index < key_columns.size(); ++index) {
@@ -84,16 +91,17 @@ Result<Record> RecordAssembler::finish_record() {
     if (!std::exchange(has_field_[kValueField], true)) fields_[kValueField] = "{";
     fields_[kValueField].push_back('}');
   }
-  const Result<bool> has_row = decode_fields();
+  uint64_t deadline_ms = kNoDeadlineMs;
+  const Result<bool> has_row = decode_fields(deadline_ms);
   FSTORE_RETURN_IF_ERROR(has_row);
   const Record record{mapping_.table ? *mapping_.table : fields_[kTableField], fields_[kKeyField], fields_[kValueField],
-                      *has_row};
+                      *has_row, deadline_ms};
   FSTORE_RETURN_IF_ERROR(check_record(record));
   has_field_ = {};
   return record;
 }
 
-Result<bool> RecordAssembler::decode_fields() {
+Result<bool> RecordAssembler::decode_fields(uint64_t& deadline_ms) {
   for (size_t field = 0; field < kFieldCount; ++field) {
     if (!has_field_.at(field)) fields_.at(field).clear();
   }
@@ -106,6 +114,13 @@ Result<bool> RecordAssembler::decode_fields() {
     const std::string_view suffix = field < kEncodingField ? word.substr(name.size()) : "";
     if (word == kNoRowWord) {
       has_row = false;
+    } else if (word.starts_with(kDeadlinePrefix)) {
+      if (!absl::SimpleAtoi(item.substr(kDeadlinePrefix.size()), &deadline_ms) || deadline_ms < kMinDeadlineMs ||
+          deadline_ms > kMaxDeadlineMs) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the encoding {} needs a Unix time in milliseconds, from {} to {}", quote_for_message(word),
+                          kMinDeadlineMs, kMaxDeadlineMs);
+      }
     } else if (suffix == kBase64Suffix) {
       is_base64.at(field) = true;
     } else if (suffix != kApostropheSuffix) {

@@ -43,8 +43,8 @@ class RecordAssembler {
 
  private:
   Status join_key_parts();
-  // Returns whether the record has a row.
-  Result<bool> decode_fields();
+  // Returns whether the record has a row, and sets `deadline_ms` if the encoding has a deadline.
+  Result<bool> decode_fields(uint64_t& deadline_ms);
   [[nodiscard]] Status check_record(const Record& record) const;
 
   const FieldMapping& mapping_;

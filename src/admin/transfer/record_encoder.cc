@@ -40,6 +40,9 @@ void RecordEncoder::append_record(std::string& output, const Record& record) {
     append_field(output, kKeyField, record.key);
     append_field(output, kValueField, record.value);
   }
+  if (record.deadline_ms != kNoDeadlineMs) {
+    encoding_.append(encoding_.empty() ? "" : " ").append(kDeadlinePrefix).append(std::to_string(record.deadline_ms));
+  }
   if (is_csv || !encoding_.empty()) append_text(output, kEncodingField, encoding_);
   output.append(is_csv ? "\n" : "}\n");
 }

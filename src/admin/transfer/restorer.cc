@@ -57,7 +57,7 @@ class TableCopier {
     const auto copy_range = [&](const TableRange& range, std::span<const Row> rows) {
       const auto table_index = static_cast<size_t>(range.table - source_.get_tables().data());
       uploader.set_table(get_table_id(table_index));
-      for (const Row& row : rows) builder.add_row(row.key, row.value);
+      for (const Row& row : rows) builder.add_row(row);
       ranges.push_back({table_index, builder.finish_fragment(), !range.keys.upper});
       progress_.add_bytes(ranges.back().fragment.byte_count);
     };

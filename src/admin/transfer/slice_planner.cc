@@ -132,7 +132,8 @@ Status read_slice(const TableSource& source, const Slice& slice,
       rows = rows.empty() ? std::move(older_rows) : merge_rows(rows, older_rows);
     }
     std::erase_if(rows, [&](const Row& row) {
-      return row.is_deleted || row.key < range.keys.lower || (range.keys.upper && row.key >= *range.keys.upper);
+      return row.is_absent_at(source.get_log_time_ms()) || row.key < range.keys.lower ||
+             (range.keys.upper && row.key >= *range.keys.upper);
     });
     handle_rows(range, rows);
   }

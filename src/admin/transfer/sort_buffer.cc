@@ -12,8 +12,8 @@ constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
-Status SortBuffer::add_row(const RowKey& key, std::string_view value, Origin origin) {
-  const size_t row_bytes = sizeof(RowHeader) + key.key.size() + value.size();
+Status SortBuffer::add_row(uint32_t table_index, const Row& row, Origin origin) {
+  const size_t row_bytes = sizeof(RowHeader) + row.key.size() + row.value.size() + get_deadline_bytes(row.deadline_ms);
   // Both parts are reserved once and keep the memory that they touched, so each has its own limit.
   const size_t max_entry_count = capacity_bytes_ / 4 / sizeof(Entry);
   const size_t max_row_bytes = capacity_bytes_ / 4 * 3;
@@ -25,11 +25,11 @@ Status SortBuffer::add_row(const RowKey& key, std::string_view value, Origin ori
     rows_.reserve(max_row_bytes);
   }
   std::array<unsigned char, sizeof(Entry::key_prefix)> prefix{};
-  std::copy_n(key.key.begin(), std::min(key.key.size(), prefix.size()), prefix.begin());
+  std::copy_n(row.key.begin(), std::min(row.key.size(), prefix.size()), prefix.begin());
   entries_.push_back({{boost::endian::load_big_u64(prefix.data()), boost::endian::load_big_u64(&prefix[8])},
-                      key.table_index,
+                      table_index,
                       static_cast<uint32_t>(rows_.size())});
-  append_row(rows_, key, value, origin);
+  append_row(rows_, table_index, row, origin);
   return {};
 }
 

@@ -13,7 +13,7 @@ class SortBuffer {
   SortBuffer(RunFile& file, RowOrder order, size_t capacity_bytes)
       : file_(file), order_(order), capacity_bytes_(capacity_bytes) {}
 
-  Status add_row(const RowKey& key, std::string_view value, Origin origin);
+  Status add_row(uint32_t table_index, const Row& row, Origin origin);
   // Returns the runs of the rows added since the last call.
   Result<std::vector<SortedRun>> flush_runs();
 

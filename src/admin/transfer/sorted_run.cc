@@ -98,13 +98,23 @@ Status seek_cursor(const RunFile& file, const SortedRun& run, const std::optiona
 
 }  // namespace
 
-void append_row(std::string& output, const RowKey& key, std::string_view value, Origin origin) {
+void append_row(std::string& output, uint32_t table_index, const Row& row, Origin origin) {
   const size_t offset = output.size();
-  append_fixed(output, RowHeader{0, compute_checksum(value), origin, key.table_index, key.key.size(), value.size()});
-  output.append(key.key);
-  const uint32_t checksum = compute_checksum(std::string_view(output).substr(offset + sizeof checksum));
-  std::memcpy(&output[offset], &checksum, sizeof checksum);
-  output.append(value);
+  RowHeader header{.origin = origin,
+                   .table_index = table_index,
+                   .key_size = row.key.size(),
+                   .is_deleted = row.is_deleted ? 1U : 0U,
+                   .has_deadline = row.has_deadline() ? 1U : 0U,
+                   .value_size = row.value.size() + get_deadline_bytes(row.deadline_ms)};
+  append_fixed(output, header);
+  output.append(row.key).append(row.value);
+  if (row.has_deadline()) append_fixed<uint64_t>(output, row.deadline_ms);
+  const std::string_view bytes = std::string_view(output).substr(offset);
+  const size_t value_offset = sizeof header + row.key.size();
+  header.value_checksum = compute_checksum(bytes.substr(value_offset));
+  std::memcpy(&output[offset], &header, sizeof header);
+  header.key_checksum = compute_checksum(bytes.substr(0, value_offset).substr(sizeof header.key_checksum));
+  std::memcpy(&output[offset], &header, sizeof header);
 }
 
 Status RunFile::read_key(uint64_t offset, std::string& row) const {

@@ -11,7 +11,7 @@
 #include "admin/transfer/file.h"
 #include "admin/transfer/input_reader.h"
 #include "runtime/base/bytes.h"
-#include "storage/format/coding.h"
+#include "storage/format/page.h"
 
 namespace fstore::transfer {
 
@@ -29,14 +29,16 @@ struct RowHeader {
   uint32_t value_checksum = 0;
   Origin origin;
   uint64_t table_index : 22 = 0;
-  uint64_t key_size : 16 = 0;
+  uint64_t key_size : 14 = 0;
+  uint64_t is_deleted : 1 = 0;
+  uint64_t has_deadline : 1 = 0;  // It follows the value, and counts as a part of that.
   uint64_t value_size : 26 = 0;
 
   [[nodiscard]] size_t get_row_size() const { return sizeof(RowHeader) + key_size + value_size; }
 };
 
 // Appends a header, the key and the value.
-void append_row(std::string& output, const RowKey& key, std::string_view value, Origin origin);
+void append_row(std::string& output, uint32_t table_index, const Row& row, Origin origin);
 
 // A header with its key and value.
 class RowView {
@@ -48,6 +50,14 @@ class RowView {
     return {static_cast<uint32_t>(get_header().table_index), {bytes_ + sizeof(RowHeader), get_header().key_size}};
   }
   [[nodiscard]] std::string_view get_value() const { return {get_key().key.end(), get_header().value_size}; }
+  [[nodiscard]] Row get_row() const {
+    Row row{get_key().key, get_value(), get_header().is_deleted != 0};
+    if (get_header().has_deadline != 0) {
+      row.value.remove_suffix(sizeof(uint64_t));
+      row.deadline_ms = load_fixed<uint64_t>(row.value.end());
+    }
+    return row;
+  }
   [[nodiscard]] std::string_view get_bytes() const { return {bytes_, get_header().get_row_size()}; }
 
  private:

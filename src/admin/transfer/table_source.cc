@@ -24,6 +24,7 @@ Result<std::unique_ptr<TableSource>> TableSource::open(DatabaseClient& database,
 void TableSource::select_checkpoint_tables() {
   Catalog catalog = std::move(pinned_->get_catalog());
   state_.position = catalog.checkpoint.point.position;
+  state_.log_time_ms = catalog.log_time_ms;
   for (auto& [id, table] : catalog.tables) {
     if (table.name.starts_with(options_.prefix)) state_.tables.push_back(std::move(table));
   }

@@ -25,6 +25,7 @@ class TableSource {
   [[nodiscard]] DatabaseClient& get_database() const { return database_; }
   [[nodiscard]] const PageFile& get_page_file() const { return page_file_; }
   [[nodiscard]] Position get_position() const { return state_.position; }
+  [[nodiscard]] uint64_t get_log_time_ms() const { return state_.log_time_ms; }
   // Sorted by name.
   [[nodiscard]] std::span<const CatalogEntry> get_tables() const { return state_.tables; }
   [[nodiscard]] uint64_t count_page_bytes() const;

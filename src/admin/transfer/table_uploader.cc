@@ -56,7 +56,7 @@ class RangeWriter {
     }
     last_key_ = key.key;
     last_origin_ = row.get_header().origin;
-    builder_.add_row(key.key, row.get_value());
+    builder_.add_row(row.get_row());
     return {};
   }
 

@@ -67,12 +67,13 @@ class PageLoader {
 
   // True if the caller may use find_row().
   [[nodiscard]] bool can_find_rows() const { return mode_ == Mode::kReader && cache_.has_rows(); }
-  // The cached value that the row has in the trees of checkpoint `checkpoint_id`. Nothing means a miss.
-  std::optional<std::string_view> find_row(TableId table, const HashedKey& key, uint64_t checkpoint_id) {
+  // The cached version of a row in the trees of checkpoint `checkpoint_id`. Nothing means a miss.
+  std::optional<Row> find_row(TableId table, const HashedKey& key, uint64_t checkpoint_id) {
     CachedPage* entry = cache_.find_row_entry(table, key, checkpoint_id);
     if (entry == nullptr) return std::nullopt;
     if (is_first_pass()) count_hit(entry);
-    return CachedRow(*entry).get_value();
+    const CachedRow row(*entry);
+    return Row{key.bytes, row.get_value(), false, row.get_deadline_ms()};
   }
   // For an operation that looks up single rows: the cache then prefers them to their pages.
   void prefer_rows() { admission_ = PageCache::Admission::kRowsFirst; }
@@ -80,7 +81,7 @@ class PageLoader {
   void offer_row(TableId table, const HashedKey& key, const Row& row, const CachedPage& leaf, uint64_t checkpoint_id) {
     constexpr auto kTransient = CachedPage::Lifetime::kTransient;
     if (leaf.get_lifetime() != kTransient || !fetcher_.get_cache().should_admit_row(table, key, row)) return;
-    fetcher_.insert_later(CachedRow::create(table, key, row.value, checkpoint_id, kTransient));
+    fetcher_.insert_later(CachedRow::create(table, key, row.value, checkpoint_id, kTransient, row.deadline_ms));
   }
 
   void pin_page(PagePointer page);

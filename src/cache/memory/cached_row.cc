@@ -33,23 +33,23 @@ PagePointer create_entry(const PageKey& key, std::initializer_list<std::string_v
 }  // namespace
 
 PagePointer CachedRow::create(TableId table, const HashedKey& key, std::string_view value, uint64_t checkpoint_id,
-                              CachedPage::Lifetime lifetime) {
+                              CachedPage::Lifetime lifetime, uint64_t deadline_ms) {
+  const std::string_view deadline = view_as_bytes(deadline_ms).substr(0, get_deadline_bytes(deadline_ms));
   FSTORE_CHECK(can_hold({key.bytes, value}));
-  const Header header{checkpoint_id, static_cast<uint16_t>(key.bytes.size()), static_cast<uint16_t>(value.size())};
-  return create_entry(get_entry_key(table, key), {view_as_bytes(header), key.bytes, value}, lifetime, false);
+  const Header header{checkpoint_id, static_cast<uint16_t>(key.bytes.size()), static_cast<uint16_t>(deadline.size()),
+                      static_cast<uint16_t>(value.size())};
+  return create_entry(get_entry_key(table, key), {view_as_bytes(header), key.bytes, deadline, value}, lifetime, false);
 }
 
 PagePointer CachedRow::create_encoded_copy(std::string_view block, const RowDictionary& dictionary) const {
   intrusive_ptr_add_ref(&dictionary);
-  return create_entry(entry_.get_key(),
-                      {view_as_bytes(get_header()), get_key(), block, view_as_bytes(Trailer{&dictionary})},
+  return create_entry(entry_.get_key(), {get_prefix(), block, view_as_bytes(Trailer{&dictionary})},
                       CachedPage::Lifetime::kCached, true);
 }
 
 PagePointer CachedRow::create_plain_copy() const {
   const SectionBuffer::Scope scope;
-  return create_entry(entry_.get_key(), {view_as_bytes(get_header()), get_key(), get_value()},
-                      CachedPage::Lifetime::kCached, false);
+  return create_entry(entry_.get_key(), {get_prefix(), get_value()}, CachedPage::Lifetime::kCached, false);
 }
 
 const RowDictionary& CachedRow::get_dictionary() const {

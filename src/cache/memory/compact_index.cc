@@ -321,6 +321,7 @@ void write_checksums(std::span<const IndexEntry> entries, std::string& output) {
 bool encode_compact_index(std::string_view page_bytes, std::string& output) {
   FSTORE_CHECK(page_bytes.size() <= UINT16_MAX);
   const PageView page(page_bytes.data());
+  if (page.has_deadlines()) return false;
   const std::vector<IndexEntry> entries = parse_entries(page);
   std::string alphabet;
   const Layout layout = choose_layout(entries, page_bytes.size(), alphabet);

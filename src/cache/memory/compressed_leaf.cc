@@ -82,7 +82,8 @@ std::optional<Row> search_compressed_leaf(std::string_view encoded_bytes, const 
     decompress_prefix(encoded_bytes, std::span(page_bytes).first(index.get_entry_offset(*candidate + 1)));
     const Row row = PageView(page_bytes.data()).get_row(*candidate);
     if (row.key != key.bytes) continue;
-    return Row{SectionBuffer::copy_bytes(row.key), SectionBuffer::copy_bytes(row.value), row.is_deleted};
+    return Row{SectionBuffer::copy_bytes(row.key), SectionBuffer::copy_bytes(row.value), row.is_deleted,
+               row.deadline_ms};
   }
   return std::nullopt;
 }

@@ -233,8 +233,8 @@ void PageCache::update_row(TableId table, const Row& row) {
   const Admission admission = old_entry->is_encoded() ? Admission::kEncoded : Admission::kProtected;
   evict_entry(*old_entry);
   if (!CachedRow::can_hold(row)) return;
-  const PagePointer entry =
-      CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kTransient);
+  const PagePointer entry = CachedRow::create(table, key, row.value, updated_checkpoint_id_,
+                                              CachedPage::Lifetime::kTransient, row.deadline_ms);
   insert_entry(*entry, entry, admission);
 }
 

@@ -210,6 +210,7 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
   for (const auto& memtable : flush_inputs_->memtables) {
     apply_schema_changes(*memtable);
     catalog_.checkpoint.point = memtable->get_end();
+    catalog_.log_time_ms = std::max(catalog_.log_time_ms, memtable->get_log_time_ms());
   }
   ++catalog_.checkpoint.id;
 
@@ -369,7 +370,8 @@ void CheckpointBuilder::release_pack_bytes(PackId pack, uint32_t byte_count) {
 Manifest CheckpointBuilder::extract_manifest() {
   Manifest manifest{.checkpoint = catalog_.checkpoint,
                     .unreleased_subtrees = catalog_.unreleased_subtrees,
-                    .leases = std::move(changed_leases_)};
+                    .leases = std::move(changed_leases_),
+                    .log_time_ms = catalog_.log_time_ms};
   for (const TableId table : changed_tables_) {
     if (const auto entry = catalog_.tables.find(table); entry != catalog_.tables.end()) {
       manifest.tables.push_back(entry->second);

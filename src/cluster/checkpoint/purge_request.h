@@ -12,12 +12,13 @@
 namespace fstore {
 
 enum class PurgeStep : uint8_t {
+  kExpire,   // The primary logs the deletion of the rows of the tables `ids` that had expired at the checkpoint.
   kMerge,    // The primary merges the rows that the tables `ids` had at the checkpoint into their bases.
   kRewrite,  // The primary moves the live pages out of the packs `ids` of the checkpoint.
   kCatalog,  // The primary stops retaining earlier checkpoints, and searches for orphaned packs.
   kCache,    // Any node replaces its hot set, and overwrites the packs on its disk that the checkpoint lacks.
 };
-inline constexpr std::array<std::string_view, 4> kPurgeStepNames = {"MERGE", "REWRITE", "CATALOG", "CACHE"};
+inline constexpr std::array<std::string_view, 5> kPurgeStepNames = {"EXPIRE", "MERGE", "REWRITE", "CATALOG", "CACHE"};
 
 struct PurgeRequest {
   static constexpr size_t kMaxIdCount = 1024;

@@ -27,8 +27,8 @@ std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecor
   const MutexLock lock(mutex_);
   ByteCounts byte_counts;
   for (const Operation& operation : record) {
-    if (operation.changes_schema() || !credits_.contains(operation.table)) continue;
-    byte_counts[operation.table] += static_cast<int64_t>(get_stored_size(Row{operation.key, operation.value}));
+    if (!operation.changes_row() || !credits_.contains(operation.table)) continue;
+    byte_counts[operation.table] += static_cast<int64_t>(get_stored_size(operation.get_row()));
   }
   for (const auto& [table, byte_count] : byte_counts) {
     if (const Demand demand{table, client, byte_count}; !credits_.at(table).covers_demand(demand)) return demand;

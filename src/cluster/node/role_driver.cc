@@ -123,6 +123,7 @@ void RoleDriver::enter_state(RoleState previous, const Status& step_status) {
   const bool is_step_cancelled = std::exchange(step_, std::nullopt).has_value();
   const auto start_step = [this](Task<Status> step) { step_ = step_tasks_.spawn(std::move(step)); };
   const RoleState state = machine_.get_state();
+  if (components_.primary) components_.primary->set_suspended(state != kLeading);
   if (components_.primary && state != kLeading)
     write_gate_.hold_returned_writes(components_.primary->get_sequencer().take_unsequenced_writes());
   switch (state) {

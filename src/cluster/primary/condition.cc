@@ -15,7 +15,9 @@ std::optional<int64_t> parse_decimal_integer(std::string_view text) {
   return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
-ConditionResult evaluate_condition(const Mutation& condition, std::optional<std::string_view> value) {
+namespace {
+
+ConditionResult evaluate_on_value(const Mutation& condition, std::optional<std::string_view> value) {
   using enum ConditionResult::Verdict;
   if (condition.type == Mutation::Type::kUpdateRow) return {.old_row = describe_old_row(condition.update, value)};
   if (condition.type == Mutation::Type::kExpectAbsent) return {value ? kViolated : kHolds};
@@ -27,6 +29,15 @@ ConditionResult evaluate_condition(const Mutation& condition, std::optional<std:
   const bool overflows = __builtin_add_overflow(*old_value, increment.delta, &new_value);
   return {overflows || new_value < increment.min_value || new_value > increment.max_value ? kViolated : kHolds,
           new_value};
+}
+
+}  // namespace
+
+ConditionResult evaluate_condition(const Mutation& condition, const Row& row, uint64_t log_time_ms) {
+  if (row.is_absent_at(log_time_ms)) return evaluate_on_value(condition, std::nullopt);
+  ConditionResult result = evaluate_on_value(condition, row.value);
+  result.old_row.deadline_ms = row.deadline_ms;
+  return result;
 }
 
 }  // namespace fstore

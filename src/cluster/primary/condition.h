@@ -19,6 +19,7 @@ struct Increment {
 // The row that an update has found.
 struct OldRow {
   bool exists = false;
+  uint64_t deadline_ms = kNoDeadlineMs;
   size_t value_bytes = 0;
   std::optional<int64_t> integer;  // If the update is an increment, and the row is missing or holds one.
   std::string value;               // If the update returns it or writes it again.
@@ -29,13 +30,13 @@ struct ConditionResult {
 
   Verdict verdict = Verdict::kHolds;
   int64_t new_value = 0;  // Of an increment that holds.
-  OldRow old_row;         // For an update, which always holds.
+  OldRow old_row;         // For an update, which always holds. Other conditions have only the deadline.
 };
 
 // Accepts only decimal digits, after an optional minus sign.
 std::optional<int64_t> parse_decimal_integer(std::string_view text);
 
-// `value` is that of the row, if it exists.
-ConditionResult evaluate_condition(const Mutation& condition, std::optional<std::string_view> value);
+// `row` is the newest version. A missing row is passed as a deletion.
+ConditionResult evaluate_condition(const Mutation& condition, const Row& row, uint64_t log_time_ms);
 
 }  // namespace fstore

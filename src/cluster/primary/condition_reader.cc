@@ -27,10 +27,14 @@ ConditionReader::~ConditionReader() {
   for (const auto& [condition, result] : known_results_) forget_result(result);
 }
 
-ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition) {
+ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition,
+                                                 uint64_t log_time_ms) {
   if (const auto entry = known_results_.find(&condition); entry != known_results_.end()) {
     const KnownResult& known = entry->second;
-    if (known.table == table && known.version == versions_.entries_.at(known.row_hash).version) return known.result;
+    if (known.table == table && known.version == versions_.entries_.at(known.row_hash).version &&
+        !has_expired(known.result.old_row.deadline_ms, log_time_ms)) {
+      return known.result;
+    }
     forget_result(known);
     known_results_.erase(entry);
   }
@@ -40,7 +44,8 @@ ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, Table
     collect_missing_pages();
     return {ConditionResult::Verdict::kMissingPages};
   }
-  ConditionResult result = evaluate_condition(condition, lookup.value);
+  ConditionResult result = evaluate_condition(
+      condition, {condition.key, lookup.value.value_or(""), !lookup.value, lookup.deadline_ms}, log_time_ms);
   if (remembers_results_ && (!is_prefetch_ || result.old_row.value.size() <= kMaxPrefetchedValueBytes))
     remember_result(table, condition, result);
   return result;

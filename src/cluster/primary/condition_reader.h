@@ -30,7 +30,7 @@ class RowVersions {
 //
 // A few bytes of conditions can name gigabytes of pages. So a round requests a bounded amount, and once many pages are
 // pinned, the results are remembered and the pages released. So are those of a prefetch. Such a result is used only
-// while no change of its row has been committed.
+// while no change of its row has been committed, and the row has not expired.
 class ConditionReader {
  public:
   ConditionReader(PageFetcher& fetcher, const std::shared_ptr<MemoryPool>& pool, RowVersions& versions)
@@ -39,8 +39,9 @@ class ConditionReader {
   ConditionReader(const ConditionReader&) = delete;
   ConditionReader& operator=(const ConditionReader&) = delete;
 
-  // Needs an open ReadSection. `snapshot` has every committed change of the row.
-  ConditionResult check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition);
+  // Needs an open ReadSection. `snapshot` has every committed change of the row. `log_time_ms` never decreases.
+  ConditionResult check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition,
+                                  uint64_t log_time_ms);
   // The validation should stop, and be repeated after a fetch.
   [[nodiscard]] bool is_round_full() const;
 

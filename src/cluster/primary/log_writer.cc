@@ -22,7 +22,7 @@ LogWriter::LogWriter(LogAppender& appender, Position position, Callbacks callbac
   tasks_.spawn(send_batches());
 }
 
-Position LogWriter::append_record(const LogRecord& record) {
+Position LogWriter::append_record(const LogRecord& record, std::optional<uint64_t> log_time_ms) {
   const size_t max_bytes = is_window_full() || !closed_builders_.empty()
                                ? std::clamp(closed_bytes_ / kBacklogDivisor, kMinBacklogBatchBytes, kMaxBatchBytes)
                                : kMaxBatchBytes;
@@ -31,7 +31,7 @@ Position LogWriter::append_record(const LogRecord& record) {
     closed_builders_.push_back(std::exchange(builder_, {}));
     state_changed_.notify_all();
   }
-  builder_.add_record(record);
+  builder_.add_record(record, log_time_ms);
   appended_position_ = std::max(appended_position_, sent_position_ + gap_length_) + 1;
   request_batch();
   return get_appended_position();

@@ -33,7 +33,8 @@ class LogWriter {
   // The first record follows a gap of `length` positions. Requires that no record has been appended.
   void set_gap_length(uint64_t length) { gap_length_ = length; }
   // The caller bounds the size of the uncommitted records.
-  Position append_record(const LogRecord& record);
+  // With `log_time_ms`, the record also sets the log time.
+  Position append_record(const LogRecord& record, std::optional<uint64_t> log_time_ms = std::nullopt);
   // Returns the index of the batch of the last appended record, or of a later one. If that stays empty, it only
   // confirms the term.
   uint64_t request_batch();

@@ -35,6 +35,8 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
                  {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
+      expirer_(replica, sequencer_, writer_,
+               [this] { return !is_suspended_ && !is_store_full() && !is_log_tail_full(); }),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine, workers},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
@@ -69,6 +71,7 @@ AppenderCallbacks Primary::make_appender_callbacks() {
 }
 
 void Primary::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
+  if (request.step == PurgeStep::kExpire) return expirer_.submit_purge_request(request, std::move(reply));
   checkpoint_executor_.post(
       [checkpointer = checkpointer_.get(), request = std::move(request), reply = std::move(reply)]() mutable {
         checkpointer->submit_purge_request(std::move(request), std::move(reply));
@@ -97,6 +100,7 @@ Task<> Primary::decide_writes_in_flight() {
 }
 
 std::vector<ClientWrite> Primary::step_down() {
+  is_suspended_ = true;
   std::vector<ClientWrite> writes = sequencer_.abort_writes(final_batch_count_);
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
   return writes;

@@ -5,6 +5,7 @@
 #include "cluster/checkpoint/checkpointer.h"
 #include "cluster/primary/full_store_recovery.h"
 #include "cluster/primary/log_publisher.h"
+#include "cluster/primary/row_expirer.h"
 #include "cluster/primary/sequencer.h"
 #include "cluster/primary/takeover.h"
 
@@ -26,6 +27,8 @@ class Primary {
           const CheckpointWorkers& workers, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
+  // While clients' writes are suspended, it appends no records of its own for expired rows either.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
@@ -63,6 +66,8 @@ class Primary {
   std::shared_ptr<CheckpointFeedback> feedback_;
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
+  bool is_suspended_ = false;
+  RowExpirer expirer_;
   std::unique_ptr<Checkpointer> checkpointer_;
   TaskGroup tasks_;
 };

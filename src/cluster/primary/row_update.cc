@@ -10,9 +10,13 @@ namespace {
 using Action = RowUpdate::Action;
 using Effect = RowReport::Effect;
 
-bool meets_conditions(const RowUpdate& update, const OldRow& row) {
+bool meets_conditions(const RowUpdate& update, const OldRow& row, uint64_t new_deadline_ms) {
   if (!row.exists && (update.action == Action::kDelete || update.action == Action::kSetDeadline)) return false;
-  return (update.conditions & (row.exists ? RowUpdate::kIfAbsent : RowUpdate::kIfPresent)) == 0;
+  using enum RowUpdate::Condition;
+  const unsigned true_conditions =
+      (row.exists ? kIfPresent : kIfAbsent) | (row.deadline_ms == kNoDeadlineMs ? kIfNoDeadline : kIfDeadline) |
+      (new_deadline_ms > row.deadline_ms ? kIfLater : 0) | (new_deadline_ms < row.deadline_ms ? kIfEarlier : 0);
+  return (update.conditions & ~true_conditions) == 0;
 }
 
 }  // namespace
@@ -30,9 +34,14 @@ OldRow describe_old_row(const RowUpdate& update, std::optional<std::string_view>
   return row;
 }
 
-RowReport evaluate_update(const Mutation& mutation, const OldRow& row) {
+RowReport evaluate_update(const Mutation& mutation, const OldRow& row, const WriteTime& time) {
   RowReport report{.existed = row.exists, .old_value_bytes = row.value_bytes};
-  if (mutation.update.action == Action::kNone || !meets_conditions(mutation.update, row)) return report;
+  if (row.deadline_ms != kNoDeadlineMs)
+    report.old_time_to_live_ms = static_cast<int64_t>(row.deadline_ms - std::min(row.deadline_ms, time.clock_ms));
+  if (mutation.update.action == Action::kNone ||
+      !meets_conditions(mutation.update, row, time.resolve_deadline(mutation.expiry))) {
+    return report;
+  }
   report.effect = Effect::kApplied;
   if (mutation.update.action != Action::kIncrement) return report;
   if (!row.integer) {

@@ -15,6 +15,6 @@ std::optional<int64_t> parse_canonical_integer(std::string_view text);
 OldRow describe_old_row(const RowUpdate& update, std::optional<std::string_view> value);
 
 // Decides whether the action of `mutation` applies to `row`. The report lacks the old value.
-RowReport evaluate_update(const Mutation& mutation, const OldRow& row);
+RowReport evaluate_update(const Mutation& mutation, const OldRow& row, const WriteTime& time);
 
 }  // namespace fstore

@@ -18,6 +18,9 @@ constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
+constexpr ClientId kExpirerClient = UINT64_MAX - 1;
+constexpr size_t kMaxExpirerBytes = 2 * kMiB;
+constexpr size_t kExpiryOverheadBytes = 128;
 
 // One write takes less than half, so that others are on their way to the store beside it.
 size_t compute_log_cost(const TransactionSize& size) {
@@ -26,6 +29,11 @@ size_t compute_log_cost(const TransactionSize& size) {
 
 tl::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "{}", reason);
+}
+
+bool needs_upgrade(const Validation& validation, const RootTracker& roots) {
+  const auto* resolved = std::get_if<ResolvedTransaction>(&validation);
+  return resolved != nullptr && resolved->has_deadlines && roots.get_newest_root()->stored_format < StoredFormat::k5;
 }
 
 // Returns the first prefix whose tables `transaction` drops across tenants without MULTITENANT.
@@ -48,6 +56,8 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       write_timeout_(options.write_timeout),
       reader_(replica.reclaimer),
       pack_checker_(replica.store, replica.errors, replica.roots.get_own_first_slot().term),
+      deadlines_(*replica.engine.get_snapshot()),
+      logged_time_ms_(replica.engine.get_snapshot()->log_time_ms),
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
@@ -149,6 +159,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     if (!packs && std::holds_alternative<ResolvedTransaction>(turn->validation)) {
       turn->validation = WriteResult{Outcome::kLeaseConflict, 0, packs.error().message};
     }
+    if (needs_upgrade(turn->validation, replica_.roots)) turn->validation = WriteResult{Outcome::kNeedsUpgrade};
     const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
     if (resolved != nullptr && resolved->copied_bytes > write.size.copied_bytes) {
       const size_t copied_bytes = resolved->copied_bytes;
@@ -181,6 +192,7 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_at_once(const Write& write, Co
         co_await log_capacity_.acquire_permit(write.request, compute_log_cost(write.size));
     FSTORE_CO_RETURN_IF_ERROR(permit);
     if (preparation_ == nullptr || !preparation_->conflicts_with(write.transaction)) {
+      update_time();
       const ReadSection section(reader_);
       const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
       co_return Turn{std::move(*permit),
@@ -197,11 +209,15 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, 
       co_await preparation_turn_.acquire_permit(write.request, write.size.cpu_cost);
   FSTORE_CO_RETURN_IF_ERROR(preparation_permit);
   record_rare_branch("transaction validated in slices");
+  update_time();
+  // Otherwise a row that an early slice has read could expire before the transaction's position.
+  is_log_time_held_ = write.size.reads_rows;
   TransactionPreparation preparation(write.transaction, write.size, replica_.slices.cost, schema_, uncommitted_rows_,
                                      conditions);
   preparation_ = &preparation;
   const absl::Cleanup end_preparation = [this] {
     preparation_ = nullptr;
+    is_log_time_held_ = false;
     preparation_ended_.notify_all();
   };
   // The first pause lets the writes proceed that the previous preparation has held up.
@@ -271,19 +287,80 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
     }
     if (resolved->changes_schema) {
       schema_ = std::move(resolved->schema);
+      schema_.time = time_;
       sequenced.names = schema_.names;
       if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
+    sequenced.has_deadlines = resolved->has_deadlines;
+    if (sequenced.has_deadlines || sequenced.names)
+      deadlines_.note_sequenced_record(sequenced.record, sequenced.has_deadlines);
     if (!sequenced.record.empty()) {
       uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
       sequenced_bytes_ += sequenced.write.size.overlay_bytes;
-      uncheckpointed_.emplace_back(writer_.append_record(sequenced.record), std::move(overlay));
+      uncheckpointed_.emplace_back(append_record(sequenced.record), std::move(overlay));
     }
   } else {
     sequenced.result = std::get<WriteResult>(std::move(turn.validation));
   }
+  // The reply may show that a row has expired, so its position needs a log time at which that is true.
+  if (sequenced.write.size.reads_rows && time_.log_time_ms > logged_time_ms_ &&
+      deadlines_.may_have_expired_rows(time_.log_time_ms)) {
+    append_record({});
+  }
   sequenced.result.position = writer_.get_appended_position();
   sequenced.batch_index = writer_.request_batch();
+}
+
+Position Sequencer::append_record(const LogRecord& record) {
+  if (time_.log_time_ms == logged_time_ms_ || !deadlines_.has_deadlines()) return writer_.append_record(record);
+  clock_.mark_in_use();
+  logged_time_ms_ = time_.log_time_ms;
+  return writer_.append_record(record, logged_time_ms_);
+}
+
+uint64_t Sequencer::update_time() {
+  const TimePoint now = get_current_time();
+  const WriteTime time = clock_.read_time(
+      {now, get_wall_time_ms(), replica_.store.find_min_clock_time_ms(now), replica_.store.get_max_clock_time_ms(now)});
+  // Before the first deadline, the clock may run backward, and no row can expire.
+  schema_.time =
+      time_ = {is_log_time_held_ && logged_time_ms_ > 0 ? time_.log_time_ms : time.log_time_ms, time.clock_ms};
+  return time_.log_time_ms;
+}
+
+void Sequencer::advance_log_time() {
+  if (expirer_bytes_ == 0 && time_.log_time_ms > logged_time_ms_) append_expirer_record({}, {}, kExpiryOverheadBytes);
+}
+
+bool Sequencer::try_expire_rows(TableId table, std::vector<std::string> keys) {
+  LogRecord record;
+  std::forward_list<std::string> buffers;
+  size_t byte_count = 0;
+  for (std::string& key : keys) {
+    if (uncommitted_rows_.find_operation(table, key) != nullptr) continue;
+    byte_count += kExpiryOverheadBytes + 2 * key.size();
+    record.push_back({OperationType::kExpireRow, table, buffers.emplace_front(std::move(key))});
+  }
+  if (record.empty()) return true;
+  if (expirer_bytes_ >= kMaxExpirerBytes) return false;
+  std::optional<OverlayShares::Reservation> overlay =
+      overlay_shares_.try_reserve({kNoTenant, kExpirerClient}, byte_count);
+  if (!overlay || feedback_.credits.consume_credits(record, kExpirerClient)) return false;
+  record_rare_branch("expired rows deleted");
+  replica_.engine.get_expiry_statistics().expired_row_count += record.size();
+  append_expirer_record(std::move(record), std::move(buffers), byte_count);
+  sequenced_bytes_ += byte_count;
+  uncheckpointed_.emplace_back(writer_.get_appended_position(), std::move(*overlay));
+  return true;
+}
+
+void Sequencer::append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count) {
+  SequencedWrite& entry = sequenced_.emplace_back(
+      SequencedWrite{.record = std::move(record), .buffers = std::move(buffers), .expirer_bytes = byte_count});
+  expirer_bytes_ += byte_count;
+  uncommitted_rows_.add_record(entry.record, /*is_sorted=*/false);
+  append_record(entry.record);
+  entry.batch_index = writer_.request_batch();
 }
 
 bool Sequencer::is_large(const Write& write) const {
@@ -308,6 +385,9 @@ void Sequencer::reply_to_committed_writes() {
     SequencedWrite& sequenced = sequenced_.front();
     uncommitted_rows_.remove_record(sequenced.record);
     row_versions_.record_commit(sequenced.record);
+    if (sequenced.has_deadlines || sequenced.names)
+      deadlines_.note_committed_record(sequenced.record, sequenced.has_deadlines);
+    expirer_bytes_ -= sequenced.expirer_bytes;
     send_reply(sequenced.write.reply, std::move(sequenced.result));
     // Freeing a million mutations would delay the next replies.
     if (is_large(sequenced.write))

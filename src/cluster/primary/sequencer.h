@@ -7,7 +7,9 @@
 #include "admission/fair_semaphore.h"
 #include "admission/tenant_registry.h"
 #include "cluster/checkpoint/checkpoint_feedback.h"
+#include "cluster/primary/deadline_tracker.h"
 #include "cluster/primary/import_pack_checker.h"
+#include "cluster/primary/log_clock.h"
 #include "cluster/primary/log_writer.h"
 #include "cluster/primary/overlay_shares.h"
 #include "cluster/primary/transaction_preparation.h"
@@ -50,7 +52,7 @@ class Sequencer {
   [[nodiscard]] const TableNames* find_batch_names() const;
   // Called after the engine has applied a committed batch.
   void reply_to_committed_writes();
-  [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
+  [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0 || expirer_bytes_ > 0; }
   // The sum of TransactionSize::overlay_bytes over all records of the term.
   [[nodiscard]] uint64_t get_sequenced_bytes() const { return sequenced_bytes_; }
   [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
@@ -59,6 +61,17 @@ class Sequencer {
   // At most `final_batch_count` batches can commit. Returns the writes that are certainly not applied, as above, and
   // replies to the others. The sequencer is not used afterwards.
   std::vector<ClientWrite> abort_writes(uint64_t final_batch_count);
+
+  // For the RowExpirer.
+  DeadlineTracker& get_deadlines() { return deadlines_; }
+  // Reads the clock, and returns the log time of the next record.
+  uint64_t update_time();
+  [[nodiscard]] uint64_t get_logged_time_ms() const { return logged_time_ms_; }
+  // Appends a record that only sets that time, unless one of the expirer's is uncommitted.
+  void advance_log_time();
+  // The newest committed versions of the rows have expired at that time. Returns false if the log, the overlay or the
+  // table's merges have no capacity for their deletions.
+  bool try_expire_rows(TableId table, std::vector<std::string> keys);
 
  private:
   using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.
@@ -95,6 +108,8 @@ class Sequencer {
     LogRecord record;
     std::forward_list<std::string> buffers;
     std::optional<TableNames> names;  // After the record, if it changes the schema.
+    bool has_deadlines = false;
+    size_t expirer_bytes = 0;  // Not 0 for a record of the expirer.
   };
   // A validation that is current until the next suspension, and the right to append its record.
   struct Turn {
@@ -111,6 +126,9 @@ class Sequencer {
   Task<Status> reserve_copied_bytes(Write& write, size_t byte_count) const;
   Task<Status> wait_for_checkpoint(Client& client, std::string_view reason);
   void append_write(Write write, Turn turn, OverlayShares::Reservation overlay);
+  // Also sets the log time if that has advanced, and if the database has deadlines.
+  Position append_record(const LogRecord& record);
+  void append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count);
 
   [[nodiscard]] bool is_large(const Write& write) const;
   ConditionReader create_condition_reader();
@@ -133,6 +151,12 @@ class Sequencer {
   Schema schema_;  // After all sequenced writes.
   RowIndex uncommitted_rows_;
   RowVersions row_versions_;
+  DeadlineTracker deadlines_;
+  uint64_t logged_time_ms_;
+  LogClock clock_{logged_time_ms_};
+  WriteTime time_{logged_time_ms_};
+  bool is_log_time_held_ = false;
+  size_t expirer_bytes_ = 0;  // Of its uncommitted records.
 
   OverlayShares overlay_shares_;
   FairSemaphore& log_capacity_;

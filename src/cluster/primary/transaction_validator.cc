@@ -97,7 +97,7 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
       change_schema({OperationType::kRenameTable, *table, mutation.table, mutation.value});
       break;
     case Type::kPutRow:
-      put_row(mutation.key, mutation.value);
+      put_row(mutation.key, mutation.value, get_time().resolve_deadline(mutation.expiry));
       break;
     case Type::kDeleteRow:
       resolved_.record.push_back({OperationType::kDeleteRow, *table, mutation.key});
@@ -109,7 +109,8 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
 
 void TransactionValidator::apply_to_missing_table(const Mutation& mutation) {
   if (!mutation.is_table_optional) return set_failure(Outcome::kNoTable, mutation.table);
-  if (mutation.type == Type::kPutRow) put_row(mutation.key, mutation.value);
+  if (mutation.type == Type::kPutRow)
+    put_row(mutation.key, mutation.value, get_time().resolve_deadline(mutation.expiry));
   if (mutation.type == Type::kUpdateRow) apply_update(mutation, describe_old_row(mutation.update, std::nullopt));
 }
 
@@ -117,32 +118,38 @@ void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
   using enum RowUpdate::Action;
   resolved_.copied_bytes += row.value.size();
   if (resolved_.copied_bytes > kMaxCopiedValueBytes) return set_failure(Outcome::kTooLarge, {});
-  RowReport& report = resolved_.result.row_reports.emplace_back(evaluate_update(mutation, row));
+  RowReport report = evaluate_update(mutation, row, get_time());
   switch (report.effect == RowReport::Effect::kApplied ? mutation.update.action : kNone) {
     case kNone:
       break;
     case kPut:
+      put_row(mutation.key, mutation.value, get_time().resolve_deadline(mutation.expiry));
+      break;
     case kPutKeepingDeadline:
-      put_row(mutation.key, mutation.value);
+      put_row(mutation.key, mutation.value, row.deadline_ms);
       break;
     case kIncrement:
-      put_row(mutation.key, resolved_.buffers.emplace_front(std::to_string(report.new_integer)));
+      put_row(mutation.key, resolved_.buffers.emplace_front(std::to_string(report.new_integer)), row.deadline_ms);
       break;
     case kDelete:
       resolved_.record.push_back({OperationType::kDeleteRow, *named_table_, mutation.key});
       break;
     case kSetDeadline:
-      put_row(mutation.key, resolved_.buffers.emplace_front(row.value));
+      put_row(mutation.key, resolved_.buffers.emplace_front(row.value), get_time().resolve_deadline(mutation.expiry));
   }
   if (mutation.update.returns_value) report.old_value = std::move(row.value);
+  if (mutation.update.adds_report) resolved_.result.row_reports.push_back(std::move(report));
 }
 
-void TransactionValidator::put_row(std::string_view key, std::string_view value) {
+void TransactionValidator::put_row(std::string_view key, std::string_view value, uint64_t deadline_ms) {
   if (!named_table_) {
     named_table_ = resolved_.schema.next_table_id++;
     change_schema({OperationType::kCreateTable, *named_table_, table_name_});
   }
-  resolved_.record.push_back({OperationType::kPutRow, *named_table_, key, value});
+  if (has_expired(deadline_ms, get_time().log_time_ms))
+    return resolved_.record.push_back({OperationType::kDeleteRow, *named_table_, key});
+  resolved_.has_deadlines |= deadline_ms != kNoDeadlineMs;
+  resolved_.record.push_back({OperationType::kPutRow, *named_table_, key, value, deadline_ms});
 }
 
 void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
@@ -159,6 +166,7 @@ void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
     // The attachment overwrites the name, which is faster than removing it first.
     resolved_.record.push_back({OperationType::kDropTable, *table, mutation.table});
   }
+  resolved_.has_deadlines |= decode_valid_value<Tree>(mutation.value).root.min_deadline_ms != kNoDeadlineMs;
   change_schema(
       {OperationType::kAttachTable, decode_valid_value<TableId>(mutation.key), mutation.table, mutation.value});
 }
@@ -195,7 +203,7 @@ void TransactionValidator::apply_condition(TableId table, const Mutation& condit
   if (verdict != kHolds || !is_increment) return;
   resolved_.result.incremented_values.push_back(
       {decode_valid_value<Increment>(condition.value).command_index, new_value});
-  put_row(condition.key, resolved_.buffers.emplace_front(std::to_string(new_value)));
+  put_row(condition.key, resolved_.buffers.emplace_front(std::to_string(new_value)), old_row.deadline_ms);
 }
 
 ConditionResult TransactionValidator::evaluate_on_newest_row(TableId table, const Mutation& condition,
@@ -203,16 +211,14 @@ ConditionResult TransactionValidator::evaluate_on_newest_row(TableId table, cons
   while (indexed_count_ < resolved_.record.size()) own_rows_.add_operation(resolved_.record[indexed_count_++]);
   const Operation* operation = own_rows_.find_operation(table, condition.key);
   if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, condition.key);
-  if (operation != nullptr) {
-    return evaluate_condition(
-        condition, operation->type == OperationType::kPutRow ? std::optional(operation->value) : std::nullopt);
-  }
+  const uint64_t log_time_ms = get_time().log_time_ms;
+  if (operation != nullptr) return evaluate_condition(condition, operation->get_row(), log_time_ms);
   const Operation* attachment = own_rows_.find_attachment(table);
   if (attachment == nullptr) attachment = uncommitted_rows_.find_attachment(table);
-  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition);
+  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition, log_time_ms);
   Snapshot imported;  // The table is not in `snapshot` yet.
   imported.apply_schema_change(*attachment);
-  return conditions_.check_condition(imported, table, condition);
+  return conditions_.check_condition(imported, table, condition, log_time_ms);
 }
 
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,

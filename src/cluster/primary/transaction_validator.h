@@ -16,6 +16,7 @@ struct Schema {
   TableNames names;
   TableId next_table_id = 0;
   std::shared_ptr<const Leases> leases;
+  WriteTime time;  // For the next validation.
 };
 
 // A valid transaction. The record points into the transaction and into `buffers`.
@@ -33,6 +34,7 @@ struct ResolvedTransaction {
   std::forward_list<std::string> buffers;
   WriteResult result;
   bool changes_schema = false;
+  bool has_deadlines = false;            // In its puts or its imported tables.
   size_t copied_bytes = 0;               // Of the old values that its updates return or write again.
   bool is_sorted = false;                // By a RecordSorter.
   std::vector<PrefixDrop> prefix_drops;  // Left to drop_other_tables().
@@ -66,7 +68,8 @@ class TransactionValidator {
   void apply_to_missing_table(const Mutation& mutation);
   void apply_update(const Mutation& mutation, OldRow row);
   // Creates the named table if it is missing.
-  void put_row(std::string_view key, std::string_view value);
+  void put_row(std::string_view key, std::string_view value, uint64_t deadline_ms);
+  [[nodiscard]] const WriteTime& get_time() const { return resolved_.schema.time; }
   void apply_bulk_mutation(const Mutation& mutation);
   void change_lease(const LeaseRequest& request);
   void create_table(std::string_view name);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/primary/write_time.h"
 #include "storage/format/lease.h"
 
 namespace fstore {
@@ -23,11 +24,20 @@ struct RowUpdate {
     kDelete,       // This and the next apply only to a row that exists.
     kSetDeadline,  // It is logged as a put of the old value.
   };
-  enum Condition : uint8_t { kIfAbsent = 1, kIfPresent = 2 };
+  // The last two compare the new deadline with the old one. No deadline counts as the latest.
+  enum Condition : uint8_t {
+    kIfAbsent = 1,
+    kIfPresent = 2,
+    kIfNoDeadline = 4,
+    kIfDeadline = 8,
+    kIfLater = 16,
+    kIfEarlier = 32
+  };
 
   Action action = Action::kNone;
   uint8_t conditions = 0;
   bool returns_value = false;
+  bool adds_report = true;  // To the result of the transaction.
 
   [[nodiscard]] bool can_add_row() const { return action >= Action::kPut && action <= Action::kIncrement; }
 };
@@ -44,7 +54,7 @@ struct Mutation {
     kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
     kExpectAbsent,
     kIncrementRow,     // `value` is an Increment. It is a condition too, and is logged as a put.
-    kUpdateRow,        // See `update`. It adds a RowReport to the result.
+    kUpdateRow,        // See `update`.
     kChangeLease,      // `value` is a LeaseRequest.
     kDropOtherTables,  // When the transaction ends: those with the prefix `key` that are not of the import `value`.
     kAttachPacks,      // `value` is as in the log, like that of the next two.
@@ -59,6 +69,7 @@ struct Mutation {
   RowUpdate update;
   // For a put, an update or a truncation: a missing table counts as empty, and is created if a row is added.
   bool is_table_optional = false;
+  Expiry expiry;  // For a put, and the actions kPut and kSetDeadline. A deadline in the past makes it a deletion.
 
   [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
   [[nodiscard]] bool changes_schema() const { return type < Type::kPutRow || type >= Type::kChangeLease; }
@@ -100,8 +111,9 @@ struct RowReport {
   Effect effect = Effect::kNone;
   bool existed = false;
   size_t old_value_bytes = 0;
-  int64_t new_integer = 0;  // Of an increment.
-  std::string old_value;    // If the update returns it.
+  int64_t new_integer = 0;           // Of an increment.
+  std::string old_value;             // If the update returns it.
+  int64_t old_time_to_live_ms = -1;  // By the primary's clock. -1 for a row without a deadline.
 };
 
 struct WriteResult {
@@ -111,6 +123,7 @@ struct WriteResult {
     kTableExists,    // `detail` is the table's name.
     kLeaseConflict,  // `detail` is the reason.
     kTooLarge,       // See kMaxCopiedValueBytes.
+    kNeedsUpgrade,   // The stored format has no deadlines.
     kNotInteger,     // `detail` is the table's name and `key` that of the row, as for the following two.
     kOutOfBounds,
     kConflict,

@@ -63,6 +63,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   auto next = std::make_shared<Snapshot>();
   next->checkpoint = catalog.checkpoint;
   next->point = catalog.checkpoint.point;
+  next->log_time_ms = catalog.log_time_ms;
   std::vector<TableName::Pointer> names;
   names.reserve(catalog.tables.size());
   for (const auto& [table, entry] : catalog.tables) {
@@ -206,6 +207,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     }
 
     next->point = current_->point;
+    next->log_time_ms = current_->log_time_ms;
     next->tip = current_->tip;
     next->batch_cut_sequence = current_->batch_cut_sequence;
     next->names = current_->names;

@@ -7,6 +7,7 @@
 
 #include "engine/core/adoption_plan.h"
 #include "engine/core/adoption_statistics.h"
+#include "engine/core/expiry_statistics.h"
 #include "engine/core/key_sampler.h"
 #include "engine/core/segment_application.h"
 #include "engine/core/snapshot.h"
@@ -67,6 +68,8 @@ class Engine {
   // Called before a snapshot passes the positions that they skip. The list only grows, so a shorter one is ignored.
   void set_origins(const std::vector<CopyOrigin>& origins);
 
+  ExpiryStatistics& get_expiry_statistics() { return expiry_statistics_; }
+
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
   // Returns the previous snapshot, like publish_snapshot().
@@ -97,6 +100,7 @@ class Engine {
   Signal checkpoint_changed_;
   std::atomic<Position> stored_position_ = 0;
   AdoptionStatistics statistics_;
+  ExpiryStatistics expiry_statistics_;
   BackgroundTimes background_times_;
   std::atomic<uint64_t> applied_log_bytes_ = 0;
 };

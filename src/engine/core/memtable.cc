@@ -17,7 +17,10 @@ struct Version {
   Position position;
   std::string_view value;
   bool is_deleted;
+  uint64_t deadline_ms : kDeadlineBits;
   const Version* older;
+
+  [[nodiscard]] Row get_row(std::string_view key) const { return {key, value, is_deleted, deadline_ms}; }
 };
 
 // Ids are consecutive within blocks of kImportTableCount, of which often only the first few are used.
@@ -45,7 +48,7 @@ struct Memtable::Node {
 
   [[nodiscard]] std::optional<Row> find_version(Position position) const {
     for (const Version* version = newest; version != nullptr; version = version->older) {
-      if (version->position <= position) return Row{get_key(), version->value, version->is_deleted};
+      if (version->position <= position) return version->get_row(get_key());
     }
     return std::nullopt;
   }
@@ -93,9 +96,13 @@ void Memtable::add_row(const Operation& operation, Position position) {
   Node* node = new_word == old_word ? find_shortcut(hash, operation.table, operation.key) : nullptr;
   if (node == nullptr) node = find_or_create_node(operation.table, operation.key);
   const auto* version = new (allocate_bytes(sizeof(Version)))
-      Version{position, operation.value, operation.type == OperationType::kDeleteRow, node->newest};
+      Version{position, operation.value, operation.type != OperationType::kPutRow, operation.deadline_ms, node->newest};
   node->newest.store(version, std::memory_order_release);
   shortcuts_[hash % kShortcutCount].store(node, std::memory_order_release);
+  if (operation.deadline_ms != kNoDeadlineMs) {
+    uint64_t& min_deadline_ms = min_deadlines_.try_emplace(operation.table, kNoDeadlineMs).first->second;
+    min_deadline_ms = std::min(min_deadline_ms, operation.deadline_ms);
+  }
 }
 
 // A new node has no version, so readers skip it.
@@ -225,7 +232,7 @@ void Memtable::Cursor::move_to_node(const Node* node) {
     state_ = State::kAtEnd;
   } else if (const Version* newest = node->newest; newest != nullptr && newest->position <= position_) {
     state_ = State::kAtRow;
-    row_ = {node->get_key(), newest->value, newest->is_deleted};
+    row_ = newest->get_row(node->get_key());
   } else {
     state_ = State::kAtNewerRow;
     row_ = {node->get_key()};

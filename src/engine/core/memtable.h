@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory_resource>
 #include <optional>
 #include <random>
@@ -48,6 +49,9 @@ class Memtable {
   void add_row(const Operation& operation, Position position);
   void add_schema_change(const Operation& operation, uint64_t schema_epoch);
   void freeze(const LogPoint& end) { end_ = end; }
+  void set_log_time(uint64_t log_time_ms) { log_time_ms_ = log_time_ms; }
+  // The earliest deadline among all versions of a table's rows, for the tables that have one.
+  [[nodiscard]] const boost::unordered_flat_map<TableId, uint64_t>& get_min_deadlines() const { return min_deadlines_; }
 
   // Starts loading the part of the filter that find_row() reads.
   void prefetch_filter(TableId table, const HashedKey& key) const;
@@ -59,6 +63,8 @@ class Memtable {
 
   // For frozen memtables.
   [[nodiscard]] const LogPoint& get_end() const { return end_; }
+  // 0 unless one of its records has set the log time.
+  [[nodiscard]] uint64_t get_log_time_ms() const { return log_time_ms_; }
   [[nodiscard]] const std::vector<TableId>& get_written_tables() const { return written_tables_; }
   // The newest version of each of the table's rows, sorted by key.
   [[nodiscard]] std::vector<Row> collect_rows(TableId table) const;
@@ -96,7 +102,9 @@ class Memtable {
   std::minstd_rand height_random_{1};  // NOLINT(cert-msc51-cpp): heights need no unpredictability.
   std::vector<SharedBytes> segments_;
   std::vector<TableId> written_tables_;
+  boost::unordered_flat_map<TableId, uint64_t> min_deadlines_;
   LogPoint end_;
+  uint64_t log_time_ms_ = 0;
 };
 
 }  // namespace fstore

@@ -19,9 +19,10 @@ constexpr size_t kMaxSpeculativeQueryCount = 4;
 // In a cached row with a short key.
 constexpr size_t kRowKeyEndOffset = sizeof(CachedPage) + 24;
 
-ValueLookup to_value_lookup(const RowLookup& lookup) {
-  if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, lookup.missing_page_count, std::nullopt};
-  return {lookup.is_missing_page, lookup.missing_page_count, lookup.row->value};
+ValueLookup to_value_lookup(const RowLookup& lookup, const Snapshot& snapshot) {
+  if (!lookup.row || lookup.row->is_absent_at(snapshot.log_time_ms))
+    return {lookup.is_missing_page, lookup.missing_page_count, std::nullopt};
+  return {lookup.is_missing_page, lookup.missing_page_count, lookup.row->value, lookup.row->deadline_ms};
 }
 
 std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& query) {
@@ -114,11 +115,12 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
   boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
   boost::container::static_vector<RowQuery*, kMaxBatchSize> row_queries;
   for (RowQuery& query : queries) {
-    const std::optional<Row> row = find_overlay_row(snapshot, query);
-    query.result = to_value_lookup({.row = row});
-    if (row) continue;
-    if (can_find_rows) query.result.value = loader.find_row(query.table.id, query.key, snapshot.checkpoint.id);
-    if (query.result.value) continue;
+    std::optional<Row> row = find_overlay_row(snapshot, query);
+    if (!row && can_find_rows) row = loader.find_row(query.table.id, query.key, snapshot.checkpoint.id);
+    if (row) {
+      query.result = to_value_lookup({.row = row}, snapshot);
+      continue;
+    }
     table_queries.push_back({query.table.trees, query.key});
     row_queries.push_back(&query);
   }
@@ -126,7 +128,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
   for (size_t index = 0; index < table_queries.size(); ++index) {
     const RowLookup& lookup = table_queries[index].result;
     RowQuery& query = *row_queries[index];
-    query.result = to_value_lookup(lookup);
+    query.result = to_value_lookup(lookup, snapshot);
     if (lookup.is_missing_page) {
       __builtin_prefetch(
           loader.get_cache().get_miss_history_address(CachedRow::get_entry_key(query.table.id, query.key)));
@@ -145,7 +147,7 @@ std::optional<ValueLookup> resume_row_lookup(const Snapshot& snapshot, TableId t
   const std::optional<Row> row = page.get_view().find_row(hashed_key);
   if (!row) return std::nullopt;
   loader.offer_row(table, hashed_key, *row, page, snapshot.checkpoint.id);
-  return to_value_lookup({.row = row});
+  return to_value_lookup({.row = row}, snapshot);
 }
 
 TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
@@ -171,7 +173,8 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
   for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);
 
   std::optional<std::string_view> last_key;
-  const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
+  const Progress progress =
+      merge_cursors({cursors.data(), cursors.size()}, snapshot.log_time_ms, budget_bytes, visit, last_key);
   const bool releases_pages =
       progress == Progress::kMissingPages && last_key && scanned_bytes_ - released_bytes_ >= kMinReleasedBytes;
   if (progress == Progress::kMissingPages && !releases_pages) {
@@ -195,8 +198,8 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
   return run_slice(snapshot, trees, loader, budget_bytes, visit);
 }
 
-TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
-                                             std::optional<std::string_view>& last_key) {
+TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, uint64_t log_time_ms, size_t budget_bytes,
+                                             RowVisitor visit, std::optional<std::string_view>& last_key) {
   const size_t start_bytes = scanned_bytes_;
   boost::container::small_vector<RowCursor*, 10> tied_cursors(cursors.size());
   for (bool has_stopped_cursor = true;;) {
@@ -210,10 +213,11 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size
       return Progress::kMissingPages;
 
     const Row& row = (visible != nullptr ? visible : next.front())->get_row();
-    if (row.is_deleted) {
+    if (row.is_absent_at(log_time_ms)) {
       for (const RowCursor* cursor : next) skipped_bytes_ += get_stored_size(cursor->get_row());
     } else if (visible != nullptr) {
       visit(row.key, row.value);
+      min_deadline_ms_ = std::min<uint64_t>(min_deadline_ms_, row.deadline_ms);
       if (--remaining_row_count_ == 0) return Progress::kFinished;
       ++visited_row_count_;
       visited_bytes_ += get_stored_size(row);

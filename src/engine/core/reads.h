@@ -16,9 +16,10 @@
 namespace fstore {
 
 struct ValueLookup {
-  bool is_missing_page = false;     // If true, `value` is meaningless.
-  uint16_t missing_page_count = 0;  // The loader has noted these in the order of the queries.
-  std::optional<std::string_view> value;
+  bool is_missing_page = false;           // If true, `value` is meaningless.
+  uint16_t missing_page_count = 0;        // The loader has noted these in the order of the queries.
+  std::optional<std::string_view> value;  // Absent for a row that has expired at the snapshot's log time.
+  uint64_t deadline_ms = kNoDeadlineMs;   // Of a row that has a value.
 };
 
 struct ResolvedTable {
@@ -59,8 +60,8 @@ class TableScan {
         needs_values_(needs_values),
         remaining_row_count_(limit) {}
 
-  // Visits the next rows, doing about `budget_bytes` of work; deleted rows count too. Every slice of a scan takes the
-  // same snapshot. It releases the loader's pins once it has moved past many.
+  // Visits the next rows, doing about `budget_bytes` of work; deleted and expired rows count too. Every slice of a scan
+  // takes the same snapshot. It releases the loader's pins once it has moved past many.
   Progress run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes, RowVisitor visit);
   // The same, for a caller that has the table's `trees` in `snapshot`.
   Progress run_slice(const Snapshot& snapshot, const TableTrees& trees, PageLoader& loader, size_t budget_bytes,
@@ -68,9 +69,11 @@ class TableScan {
   // See ScanStatistics.
   void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
   [[nodiscard]] size_t get_skipped_bytes() const { return skipped_bytes_; }
+  // Of the rows that it has visited.
+  [[nodiscard]] uint64_t get_min_deadline_ms() const { return min_deadline_ms_; }
 
  private:
-  Progress merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
+  Progress merge_cursors(std::span<RowCursor*> cursors, uint64_t log_time_ms, size_t budget_bytes, RowVisitor visit,
                          std::optional<std::string_view>& last_key);
   [[nodiscard]] bool is_past_range(std::string_view key) const {
     return direction_ == Direction::kForward ? range_.upper && key >= *range_.upper : key < range_.lower;
@@ -86,7 +89,8 @@ class TableScan {
   size_t released_bytes_ = 0;  // scanned_bytes_ at the last release of the pins.
   size_t visited_row_count_ = 0;
   size_t visited_bytes_ = 0;
-  size_t skipped_bytes_ = 0;  // Of deletions and the rows that they hide.
+  size_t skipped_bytes_ = 0;  // Of deletions, expired rows and the rows that they hide.
+  uint64_t min_deadline_ms_ = kNoDeadlineMs;
 };
 
 }  // namespace fstore

@@ -55,7 +55,11 @@ bool SegmentApplication::apply_slice(const Snapshot& current, Memtable& memtable
 }
 
 void SegmentApplication::add_operation(const Operation& operation, Position position, Memtable& memtable) {
-  if (!operation.changes_schema()) return memtable.add_row(operation, position);
+  if (operation.changes_row()) return memtable.add_row(operation, position);
+  if (operation.type == OperationType::kSetLogTime) {
+    next_->log_time_ms = operation.deadline_ms;
+    return memtable.set_log_time(operation.deadline_ms);
+  }
   if (std::exchange(schema_change_position_, position) != position) ++next_->point.schema_epoch;
   memtable.add_schema_change(operation, next_->point.schema_epoch);
   if (updates_names_ && !is_replaced_by_next(operation, segment_->records[memtable_cursor_.record_index])) {

@@ -41,6 +41,7 @@ enum class LogTip : uint8_t {
 // The exact state of the database at one position: a checkpoint plus the log after it. Immutable once published.
 struct Snapshot : std::enable_shared_from_this<Snapshot> {
   LogPoint point;
+  uint64_t log_time_ms = 0;  // Decides which rows have expired. It never decreases along the log.
   LogTip tip = LogTip::kStored;
   uint64_t batch_cut_sequence = 0;  // Follows the last cut that was applied before it was known to be stored.
   Checkpoint checkpoint;

@@ -217,7 +217,7 @@ Task<> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, Pass
   std::vector<PageReference> index_pages;
   std::vector<PageReference> base_leaves;
   const auto accept_target = [&](const Target& target) {
-    const auto& [page, level] = target.subtree;
+    const auto& [page, level, min_deadline_ms] = target.subtree;
     const bool is_base_leaf = level == 0 && !target.is_run;
     if (is_base_leaf && extent == Extent::kIndex) return;
     if (is_sampled && !fetcher_.needs_store(page)) {

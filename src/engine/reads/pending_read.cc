@@ -74,7 +74,7 @@ void PendingRead::continue_execution(const Snapshot& snapshot) {
 bool PendingRead::try_keep_result(const Snapshot& snapshot) {
   if (!outcome_) return false;
   if (outcome_->position != snapshot.point.position) {
-    if (outcome_->kind != ReadOutcome::Kind::kServed ||
+    if (outcome_->kind != ReadOutcome::Kind::kServed || has_expired(outcome_->min_deadline_ms, snapshot.log_time_ms) ||
         !is_result_unchanged(request_, result_point_, snapshot, service_.tables)) {
       return false;
     }
@@ -101,7 +101,9 @@ bool PendingRead::try_take_row(const FirstLookup& lookup) {
   result_.add_element(lookup.row->value);
   progress_ = Progress::kFinished;
   result_point_ = lookup.snapshot->point;
-  outcome_ = {.position = lookup.snapshot->point.position, .checkpoint_id = lookup.snapshot->checkpoint.id};
+  outcome_ = {.position = lookup.snapshot->point.position,
+              .checkpoint_id = lookup.snapshot->checkpoint.id,
+              .min_deadline_ms = lookup.row->deadline_ms};
   return true;
 }
 
@@ -226,6 +228,7 @@ ReadOutcome make_read_outcome(const Snapshot& snapshot, const ReadExecution& exe
       .checkpoint_id = snapshot.checkpoint.id,
       .element_count = execution.get_element_count(),
       .number = execution.get_number(),
+      .min_deadline_ms = execution.get_min_deadline_ms(),
       .detail = std::string(execution.get_missing_table())};
 }
 

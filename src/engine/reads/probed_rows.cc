@@ -18,8 +18,8 @@ void ProbedRows::add_row(size_t row_index, const RowBatch& batch, size_t batch_i
   const std::optional<std::string_view>& value = lookup.value;
   if (!value) return set_probe(row_index, {Probe::State::kAbsent});
   if (values_.size() + value->size() > kMaxCopiedBytes) return set_probe(row_index, {});
-  set_probe(row_index,
-            {Probe::State::kFound, static_cast<uint16_t>(values_.size()), static_cast<uint16_t>(value->size())});
+  set_probe(row_index, {Probe::State::kFound, static_cast<uint16_t>(values_.size()),
+                        static_cast<uint16_t>(value->size()), lookup.deadline_ms});
   if (values_.empty()) values_.reserve(kMinValueCapacityBytes);
   values_.append(*value);
 }
@@ -44,7 +44,8 @@ std::optional<ValueLookup> ProbedRows::find_row(size_t row_index, std::string_vi
   if (probe.state == Probe::State::kUnknown) return std::nullopt;
   if (probe.state == Probe::State::kAbsent) return ValueLookup();
   if (probe.state == Probe::State::kFound) {
-    return ValueLookup{.value = std::string_view(values_).substr(probe.value_offset, probe.value_length)};
+    return ValueLookup{.value = std::string_view(values_).substr(probe.value_offset, probe.value_length),
+                       .deadline_ms = probe.deadline_ms};
   }
   return resume_row_lookup(snapshot, probe.table, key, probe.missing_page, loader);
 }

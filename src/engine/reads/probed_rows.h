@@ -34,6 +34,7 @@ class ProbedRows {
     State state = State::kUnknown;
     uint16_t value_offset = 0;
     uint16_t value_length = 0;
+    uint64_t deadline_ms = kNoDeadlineMs;
     TableId table = kNoTable;
     PageKey missing_page;
   };

@@ -19,7 +19,19 @@ constexpr size_t kMaxPostponedPageCount = 384;
 constexpr size_t kMaxProbedRowCount = 4096;
 constexpr ValueLookup kMissingRow;
 
+int64_t measure_row(ReadRequest::RowResult result, const ValueLookup& lookup, uint64_t log_time_ms) {
+  using enum ReadRequest::RowResult;
+  if (!lookup.value) return result == kTimeToLive ? -2 : 0;
+  if (result != kTimeToLive) return result == kLength ? std::ssize(*lookup.value) : 1;
+  return lookup.deadline_ms == kNoDeadlineMs ? -1 : static_cast<int64_t>(lookup.deadline_ms - log_time_ms);
+}
+
 }  // namespace
+
+uint64_t ReadExecution::get_min_deadline_ms() const {
+  if (cursor_scan_ || request_->row_result == ReadRequest::RowResult::kTimeToLive) return snapshot_.log_time_ms;
+  return std::min(min_deadline_ms_, scan_ ? scan_->get_min_deadline_ms() : kNoDeadlineMs);
+}
 
 ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate,
                                                  const PartVisitor* visit_part) {
@@ -79,7 +91,7 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
         probed_rows_.add_row(index, batch, batch_index, loader_->get_missing_pages().subspan(earlier_missing_count));
       }
       if (is_missing_page) continue;
-      if (const Progress progress = visit_value(lookup->value, visit, allocate, visit_part);
+      if (const Progress progress = visit_value(*lookup, visit, allocate, visit_part);
           progress != Progress::kFinished) {
         loader_->forget_missing_pages();
         return progress;
@@ -128,11 +140,13 @@ ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t 
   return known_rows;
 }
 
-ReadExecution::Progress ReadExecution::visit_value(std::optional<std::string_view> value, ElementVisitor visit,
+ReadExecution::Progress ReadExecution::visit_value(const ValueLookup& lookup, ElementVisitor visit,
                                                    ResultAllocator allocate, const PartVisitor* visit_part) {
+  const std::optional<std::string_view>& value = lookup.value;
   const std::string_view bytes = value.value_or("");
+  min_deadline_ms_ = std::min(min_deadline_ms_, lookup.deadline_ms);
   if (request_->row_result != ReadRequest::RowResult::kValue) {
-    if (value) number_ += request_->row_result == ReadRequest::RowResult::kLength ? std::ssize(bytes) : 1;
+    number_ += measure_row(request_->row_result, lookup, snapshot_.log_time_ms);
     ++element_count_;
     return Progress::kFinished;
   }
@@ -188,6 +202,7 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
     element_count_ += elements_per_row;
   });
   if (refused_key) {
+    min_deadline_ms_ = get_min_deadline_ms();
     KeyRange range = request_->get_key_range();
     if (request_->direction == Direction::kForward) {
       range.lower = *refused_key;

@@ -49,6 +49,8 @@ class ReadExecution {
   [[nodiscard]] size_t get_element_count() const { return element_count_; }
   // See ReadOutcome::number.
   [[nodiscard]] int64_t get_number() const { return number_; }
+  // See ReadOutcome::min_deadline_ms.
+  [[nodiscard]] uint64_t get_min_deadline_ms() const;
   // Changes whenever it produces rows or passes deleted ones.
   [[nodiscard]] size_t get_progress_counter() const {
     return element_count_ + (scan_ ? scan_->get_skipped_bytes() : 0) +
@@ -70,7 +72,7 @@ class ReadExecution {
   // Returns one element for each row. Those that an earlier slice has not probed are empty, and in `batch` instead.
   KnownRows look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch);
   // Returns kFinished once it has visited all of `value`.
-  Progress visit_value(std::optional<std::string_view> value, ElementVisitor visit, ResultAllocator allocate,
+  Progress visit_value(const ValueLookup& lookup, ElementVisitor visit, ResultAllocator allocate,
                        const PartVisitor* visit_part);
   // Returns true if the part was the last.
   bool visit_next_part(std::string_view value, PartVisitor visit_part);
@@ -87,6 +89,7 @@ class ReadExecution {
   PageLoader* loader_;
   size_t element_count_ = 0;
   int64_t number_ = 0;
+  uint64_t min_deadline_ms_ = kNoDeadlineMs;  // Without the rows of `scan_`.
   size_t result_bytes_ = 0;
   size_t slice_bytes_ = 0;
   size_t part_offset_ = 0;     // In the next element.

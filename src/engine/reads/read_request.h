@@ -37,7 +37,7 @@ struct ReadRequest {
   // A count has one element per row, and omits them all. See CursorScan for the last.
   enum class ScanResult : uint8_t { kRows, kKeys, kCount, kMatchingKeys };
   // Of a get or a multi-get. All but the first have no elements, and add to ReadOutcome::number for each row.
-  enum class RowResult : uint8_t { kValue, kLength, kCount };
+  enum class RowResult : uint8_t { kValue, kLength, kCount, kTimeToLive };
 
   Type type = Type::kGet;
   Direction direction = Direction::kForward;
@@ -95,9 +95,10 @@ struct ReadOutcome {
   Position position = 0;                    // For kServed and kNoTable, like the next two.
   uint64_t checkpoint_id = 0;
   size_t element_count = 0;
-  int64_t number = 0;       // See RowResult. For ScanResult::kMatchingKeys, the next cursor.
-  std::string detail;       // The missing table, or the reason for the refusal.
-  std::string store_error;  // Why a page could not be read.
+  int64_t number = 0;                        // See RowResult. For ScanResult::kMatchingKeys, the next cursor.
+  uint64_t min_deadline_ms = kNoDeadlineMs;  // At a log time after this, the result may be different.
+  std::string detail;                        // The missing table, or the reason for the refusal.
+  std::string store_error;                   // Why a page could not be read.
 };
 
 }  // namespace fstore

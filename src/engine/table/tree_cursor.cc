@@ -106,7 +106,7 @@ bool TreeCursor::enter_child() {
     state_ = State::kAtEnd;
   } else if (stops_at_key) {
     state_ = State::kAtKey;
-    row_ = {parent.get_key(index)};
+    row_ = {.key = parent.get_key(index), .deadline_ms = child.min_deadline_ms};  // Exact for a large leaf.
   }
   return false;
 }

@@ -97,7 +97,7 @@ class TreeWriter {
         --tree_.row_count;
       } else {
         flush_leaves(first_child_row + (next_row - child_rows.begin()));
-        children.push_back({std::string(key), child.page});
+        children.push_back(page.get_child_entry(index));
       }
     }
     flush_leaves(rows.data());
@@ -111,7 +111,7 @@ class TreeWriter {
     Children children;
     for (size_t index = 0; index < page.get_entry_count(); ++index) {
       if (const std::span<const Row> child_rows = take_child_rows(page, index, rows); child_rows.empty()) {
-        children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+        children.push_back(page.get_child_entry(index));
       } else {
         const Subtree child = get_child_subtree(page, index);
         write_interior_pages(child.level, merge_children(child.page, child_rows, loader),
@@ -147,7 +147,7 @@ class TreeWriter {
       write_interior_pages(++level, pages, filter_rows, parents);
       pages = std::move(parents);
     }
-    tree_.root = {pages.front().page, level};
+    tree_.root = {pages.front().page, level, pages.front().min_deadline_ms};
     return tree_;
   }
 
@@ -185,7 +185,8 @@ class TreeWriter {
 
   ChildEntry write_buffer(std::string_view first_key, PageLifetime lifetime) {
     tree_.byte_count += buffer_.size();
-    return {std::string(first_key), sink_.write_page(buffer_, lifetime)};
+    return {std::string(first_key), sink_.write_page(buffer_, lifetime),
+            PageView(buffer_.data()).find_min_deadline_ms()};
   }
 
   Tree& tree_;

@@ -21,6 +21,8 @@ void add_write_tenants(const Command& command, Arguments arguments, const Tenant
     case CommandId::kRowDelete:
     case CommandId::kRowCompareAndSet:
     case CommandId::kRowIncrement:
+    case CommandId::kRowPutExpiring:
+    case CommandId::kRowExpire:
       return tenants.add_tenant(rule.get_tenant_name(arguments[1]));
     case CommandId::kTableCreate:
     case CommandId::kTableDrop:

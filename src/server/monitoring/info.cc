@@ -453,12 +453,25 @@ Duration read_cpu_clock(clockid_t clock) {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
+InfoSection describe_expiry(const ExpiryStatistics& statistics) {
+  SectionBuilder section("Expiry");
+  section.add_number("expired_rows_total", statistics.expired_row_count.load(),
+                     "Expired rows whose deletion this process has logged.");
+  section.add_number("expiring_tables", statistics.table_count.load(),
+                     "Tables that may have rows with deadlines; 0 on a follower.");
+  section.add_duration("expiry_sweep_lag_ms", std::chrono::milliseconds(statistics.sweep_lag_ms),
+                       "How long ago the oldest row that still takes space may have expired; 0 on a follower.");
+  return section.take_section();
+}
+
 InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
   const size_t table_count = snapshot.names.get_table_count();
   SectionBuilder section(kSnapshotSectionName);
   section.add_number("applied_position", snapshot.point.position, "The log position that reads are served at.");
   section.add_number("skipped_positions", snapshot.position_gaps->get_total_length(),
                      "Positions up to the applied one that belong to no write.");
+  section.add_duration("log_time_ms", std::chrono::milliseconds(snapshot.log_time_ms),
+                       "The Unix time at which the applied position judges deadlines; 0 before the first deadline.");
   section.add_number("checkpoint_id", snapshot.checkpoint.id, "The adopted checkpoint.");
   section.add_number("checkpoint_position", snapshot.checkpoint.point.position,
                      "The log position of the adopted checkpoint.");
@@ -496,6 +509,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
                                        describe_health(context.info),
                                        describe_replication(context.info),
                                        describe_log(condition.status),
+                                       describe_expiry(context.node.get_engine().get_expiry_statistics()),
                                        describe_adoption(engine, condition),
                                        describe_checkpoints(engine.get_background_times(), context.info),
                                        describe_clients(context),

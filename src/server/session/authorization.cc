@@ -69,6 +69,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kRowGet:
     case kRowScan:
     case kRowCount:
+    case kRowTimeToLive:
       return check_readable(arguments.subspan(1, 1), permissions);
     case kRowMultiGet: {
       // parse_read_request() rejects a count that is no number or too large.
@@ -79,6 +80,8 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kRowDelete:
     case kRowCompareAndSet:
     case kRowIncrement:
+    case kRowPutExpiring:
+    case kRowExpire:
       return check_writable(arguments.subspan(1, 1), permissions);
     case kTableCreate:
     case kTableDrop:

@@ -15,10 +15,11 @@ Result<PurgeRequest> parse_purge_command(Arguments arguments) {
   PurgeRequest request{static_cast<PurgeStep>(name - kPurgeStepNames.begin())};
   const Arguments ids = arguments.subspan(3);
   if (name == kPurgeStepNames.end() || request.takes_ids() == ids.empty() || ids.size() > PurgeRequest::kMaxIdCount) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "syntax error: expected PURGE MERGE|REWRITE checkpoint and 1 to {} ids, or PURGE CATALOG|CACHE "
-                      "checkpoint",
-                      PurgeRequest::kMaxIdCount);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "syntax error: expected PURGE EXPIRE|MERGE|REWRITE checkpoint and 1 to {} ids, or PURGE CATALOG|CACHE "
+        "checkpoint",
+        PurgeRequest::kMaxIdCount);
   }
   const Result<uint64_t> checkpoint_id = parse_unsigned_integer("checkpoint", arguments[2]);
   FSTORE_RETURN_IF_ERROR(checkpoint_id);

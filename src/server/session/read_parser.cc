@@ -114,6 +114,9 @@ Status parse_rows(Arguments arguments, uint64_t row_count, ReadRequest& request)
 Status parse_read_request(CommandId command, Arguments arguments, ReadRequest& request) {
   using Type = ReadRequest::Type;
   switch (command) {
+    case CommandId::kRowTimeToLive:
+      request.row_result = ReadRequest::RowResult::kTimeToLive;
+      [[fallthrough]];
     case CommandId::kRowGet:
       request.type = Type::kGet;
       return parse_rows(arguments.subspan(1), 1, request);

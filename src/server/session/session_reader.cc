@@ -30,6 +30,7 @@ void write_result_header(const Request& request, size_t element_count, int64_t n
   if (request.read.type == ReadRequest::Type::kBeginSnapshot) writer.write_status("OK");
   if (request.read.has_array_result()) writer.write_array_header(element_count);
   if (request.read.is_count()) writer.write_integer(element_count);
+  if (request.read.row_result == ReadRequest::RowResult::kTimeToLive) writer.write_signed_integer(number);
 }
 
 }  // namespace

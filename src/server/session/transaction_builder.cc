@@ -29,11 +29,21 @@ Result<int64_t> parse_signed_integer(std::string_view subject, std::string_view 
                     quote_text(text));
 }
 
+Result<Expiry> parse_expiry(std::string_view text, int64_t min_duration_ms) {
+  // A larger value is a mistake, such as a Unix time in microseconds.
+  constexpr int64_t kMaxDurationMs = std::chrono::years(1000) / 1ms;
+  const std::optional<int64_t> duration_ms = parse_decimal_integer(text);
+  if (duration_ms && *duration_ms >= min_duration_ms && *duration_ms <= kMaxDurationMs)
+    return Expiry::after(*duration_ms);
+  return make_error(ErrorCode::kInvalidArgument, "the time to live is {}, expected {} to {} milliseconds",
+                    quote_text(text), min_duration_ms, kMaxDurationMs);
+}
+
 }  // namespace
 
 size_t TransactionBuilder::count_mutations(const Command& command, Arguments arguments) {
   if (command.is_string_command()) return count_string_mutations(command.string_command, arguments);
-  if (command.id == CommandId::kRowPut) return arguments.size() / 2 - 1;
+  if (command.id == CommandId::kRowPut || command.id == CommandId::kRowPutExpiring) return arguments.size() / 2 - 1;
   if (command.id == CommandId::kRowDelete) return arguments.size() - 2;
   if (command.id == CommandId::kTableCreate || command.id == CommandId::kTableDrop) return arguments.size() - 1;
   return command.id == CommandId::kRowCompareAndSet ? 2 : 1;
@@ -75,9 +85,13 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
       return add_lease_command(command, arguments);
     case CommandId::kRowPut:
       if (arguments.size() % 2 != 0) return make_arity_error(command.name);
-      return add_rows(kPutRow, arguments);
+      return add_rows(kPutRow, table, arguments.subspan(2));
+    case CommandId::kRowPutExpiring:
+      return add_expiring_rows(command, arguments);
+    case CommandId::kRowExpire:
+      return add_deadline_change(arguments);
     case CommandId::kRowDelete:
-      return add_rows(kDeleteRow, arguments);
+      return add_rows(kDeleteRow, table, arguments.subspan(2));
     case CommandId::kRowCompareAndSet:
       return add_compare_and_set(arguments);
     case CommandId::kRowIncrement:
@@ -144,13 +158,29 @@ Status TransactionBuilder::add_lease_command(const Command& command, Arguments a
   return {};
 }
 
-Status TransactionBuilder::add_rows(Mutation::Type type, Arguments arguments) {
-  FSTORE_RETURN_IF_ERROR(validate_table_name(arguments[1]));
+Status TransactionBuilder::add_rows(Mutation::Type type, std::string_view table, Arguments rows, Expiry expiry) {
   const bool has_values = type == Mutation::Type::kPutRow;
-  for (size_t index = 2; index < arguments.size(); index += has_values ? 2 : 1) {
-    FSTORE_RETURN_IF_ERROR(add_mutation(type, index == 2 ? std::optional(arguments[1]) : std::nullopt, arguments[index],
-                                        has_values ? arguments[index + 1] : ""));
+  for (size_t index = 0; index < rows.size(); index += has_values ? 2 : 1) {
+    FSTORE_RETURN_IF_ERROR(add_mutation(type, index == 0 ? std::optional(table) : std::nullopt, rows[index],
+                                        has_values ? rows[index + 1] : ""));
+    mutations_.back().expiry = expiry;
   }
+  return {};
+}
+
+Status TransactionBuilder::add_expiring_rows(const Command& command, Arguments arguments) {
+  if (arguments.size() % 2 == 0) return make_arity_error(command.name);
+  const Result<Expiry> expiry = parse_expiry(arguments[2], 1);
+  FSTORE_RETURN_IF_ERROR(expiry);
+  return add_rows(Mutation::Type::kPutRow, arguments[1], arguments.subspan(3), *expiry);
+}
+
+Status TransactionBuilder::add_deadline_change(Arguments arguments) {
+  const Result<Expiry> expiry = is_keyword(arguments[3], "NEVER") ? Expiry() : parse_expiry(arguments[3], 0);
+  if (!expiry) return make_error(ErrorCode::kInvalidArgument, "{}, or NEVER", expiry.error().message);
+  FSTORE_RETURN_IF_ERROR(add_mutation(Mutation::Type::kUpdateRow, arguments[1], arguments[2]));
+  mutations_.back().update = {.action = RowUpdate::Action::kSetDeadline, .adds_report = false};
+  mutations_.back().expiry = *expiry;
   return {};
 }
 
@@ -160,15 +190,20 @@ Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
   const std::string_view key = arguments[2];
   const bool expects_value = is_keyword(arguments[3], "EXPECT");
   const Arguments action = arguments.subspan(expects_value ? 5 : 4);
-  const bool is_put = action.size() == 2 && is_keyword(action[0], "PUT");
+  const bool has_expiry = action.size() == 4 && is_keyword(action[2], "PX");
+  const bool is_put = (action.size() == 2 || has_expiry) && is_keyword(action[0], "PUT");
   const bool is_delete = action.size() == 1 && is_keyword(action[0], "DEL");
   if ((!expects_value && !is_keyword(arguments[3], "ABSENT")) || (!is_put && !is_delete)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "syntax error: expected ROW.CAS table key (EXPECT old | ABSENT) (PUT value | DEL)");
+                      "syntax error: expected ROW.CAS table key (EXPECT old | ABSENT) (PUT value [PX ms] | DEL)");
   }
+  const Result<Expiry> expiry = has_expiry ? parse_expiry(action[3], 1) : Expiry();
+  FSTORE_RETURN_IF_ERROR(expiry);
   FSTORE_RETURN_IF_ERROR(expects_value ? add_mutation(kExpectValue, table, key, arguments[4])
                                        : add_mutation(kExpectAbsent, table, key));
-  return is_put ? add_mutation(kPutRow, table, key, action[1]) : add_mutation(kDeleteRow, table, key);
+  FSTORE_RETURN_IF_ERROR(is_put ? add_mutation(kPutRow, table, key, action[1]) : add_mutation(kDeleteRow, table, key));
+  mutations_.back().expiry = *expiry;
+  return {};
 }
 
 Status TransactionBuilder::add_increment(Arguments arguments) {

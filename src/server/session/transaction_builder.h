@@ -37,7 +37,9 @@ class TransactionBuilder {
  private:
   Status start_command(const Command& command, Arguments arguments);
   Status add_lease_command(const Command& command, Arguments arguments);
-  Status add_rows(Mutation::Type type, Arguments arguments);
+  Status add_rows(Mutation::Type type, std::string_view table, Arguments rows, Expiry expiry = {});
+  Status add_expiring_rows(const Command& command, Arguments arguments);
+  Status add_deadline_change(Arguments arguments);
   Status add_compare_and_set(Arguments arguments);
   Status add_increment(Arguments arguments);
   // Without a `table`, it is that of the previous mutation.

@@ -49,6 +49,8 @@ std::string describe_write_failure(const WriteResult& result) {
     case Outcome::kTooLarge:
       return fmt::format("ERR position={} the values that the transaction reads exceed the limit of {} bytes",
                          result.position, kMaxCopiedValueBytes);
+    case Outcome::kNeedsUpgrade:
+      return "ERR rows with deadlines need stored format 5; run fstore upgrade";
     case Outcome::kReadOnly:
       return fmt::format("READONLY primary={} this node is not the primary",
                          result.detail.empty() ? "unknown" : result.detail);

@@ -6,6 +6,7 @@ namespace fstore {
 
 void Catalog::apply_manifest(Manifest manifest) {
   checkpoint = manifest.checkpoint;
+  log_time_ms = std::max(log_time_ms, manifest.log_time_ms);
   for (CatalogEntry& entry : manifest.tables) {
     const TableId table = entry.id;
     tables.insert_or_assign(tables.end(), table, std::move(entry));
@@ -58,6 +59,7 @@ std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
   shards.back().unreleased_subtrees = unreleased_subtrees;
   for (const auto& [id, lease] : leases) shards.back().leases.push_back(lease);
   shards.back().position_gaps = position_gaps.list_gaps();
+  shards.back().log_time_ms = log_time_ms;
   return shards;
 }
 

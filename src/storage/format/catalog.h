@@ -21,6 +21,7 @@ struct Catalog {
   std::vector<Subtree> unreleased_subtrees;
   Leases leases;
   PositionGaps position_gaps;
+  uint64_t log_time_ms = 0;
 
   void apply_manifest(Manifest manifest);
   // `operation` creates, attaches, renames or drops a table.

@@ -89,6 +89,7 @@ class Decoder {
   [[nodiscard]] uint8_t get_version() const { return version_; }
   [[nodiscard]] bool is_valid() const { return is_valid_; }
   [[nodiscard]] bool is_at_end() const { return input_.empty(); }
+  void invalidate();
 
  private:
   template <typename T>
@@ -113,7 +114,6 @@ class Decoder {
 
   uint64_t read_integer();
   std::string_view read_bytes(uint64_t length);
-  void invalidate();
 
   std::string_view input_;
   uint8_t version_;

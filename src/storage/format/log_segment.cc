@@ -9,7 +9,12 @@ namespace fstore {
 namespace {
 
 bool is_valid_operation(const Operation& operation) {
-  if (!operation.changes_schema()) {
+  if (operation.type == OperationType::kSetLogTime) return operation.deadline_ms <= kMaxDeadlineMs;
+  if (operation.deadline_ms != kNoDeadlineMs &&
+      (operation.deadline_ms > kMaxDeadlineMs || operation.type != OperationType::kPutRow)) {
+    return false;
+  }
+  if (operation.changes_row()) {
     return operation.key.size() <= kMaxKeyBytes && operation.value.size() <= kMaxValueBytes;
   }
   if (operation.key.size() > kMaxTableNameBytes) return false;
@@ -45,9 +50,12 @@ Result<Segment> decode_segment(SharedBytes bytes) {
   return segment;
 }
 
-void SegmentBuilder::add_record(const LogRecord& record) {
+void SegmentBuilder::add_record(const LogRecord& record, std::optional<uint64_t> log_time_ms) {
   FSTORE_CHECK(std::ranges::all_of(record, is_valid_operation));
-  Encoder{records_}(record);
+  Encoder encoder(records_);
+  encoder(record.size() + (log_time_ms ? 1 : 0));
+  if (log_time_ms) encoder(Operation{.type = OperationType::kSetLogTime, .deadline_ms = *log_time_ms});
+  for (const Operation& operation : record) encoder(operation);
   ++record_count_;
 }
 

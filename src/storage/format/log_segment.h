@@ -20,17 +20,38 @@ enum class OperationType : uint8_t {
   kAttachTable,  // Creates a table from imported pages. `value` is its Tree.
   kAttachPacks,  // `value` lists the PackUsage of the tables that the record attaches.
   kSetLease,     // `value` is the Lease, and `table` the last id that it reserves.
+  // From stored format 5 on:
+  kExpireRow,   // Deletes a row that has expired, which changes no read.
+  kSetLogTime,  // Raises the log time to `deadline_ms`. It is the first operation of its record.
 };
 
 // Operations are validated and resolved to table ids by the primary, so applying one cannot fail.
 struct Operation {
   OperationType type = OperationType::kPutRow;
   TableId table = 0;
-  std::string_view key;    // The row's key, or the table's (old) name.
-  std::string_view value;  // The row's value, the table's new name, or an encoded structure.
+  std::string_view key;                  // The row's key, or the table's (old) name.
+  std::string_view value;                // The row's value, the table's new name, or an encoded structure.
+  uint64_t deadline_ms = kNoDeadlineMs;  // Of a put.
 
-  [[nodiscard]] bool changes_schema() const { return type >= OperationType::kCreateTable; }
-  static void visit_fields(auto& self, auto& archive) { archive(self.type, self.table, self.key, self.value); }
+  // Of the stored type: a deadline follows the value.
+  static constexpr uint8_t kDeadlineFlag = 0x40;
+
+  [[nodiscard]] bool changes_schema() const {
+    return type >= OperationType::kCreateTable && type <= OperationType::kSetLease;
+  }
+  [[nodiscard]] bool changes_row() const {
+    return type <= OperationType::kDeleteRow || type == OperationType::kExpireRow;
+  }
+  // Requires changes_row().
+  [[nodiscard]] Row get_row() const { return {key, value, type != OperationType::kPutRow, deadline_ms}; }
+  template <typename Self>
+  static void visit_fields(Self& self, auto& archive) {
+    auto stored_type =
+        static_cast<uint8_t>(fmt::underlying(self.type) | (self.deadline_ms != kNoDeadlineMs ? kDeadlineFlag : 0));
+    archive(stored_type, self.table, self.key, self.value);
+    if ((stored_type & kDeadlineFlag) != 0) archive(self.deadline_ms);
+    if constexpr (!std::is_const_v<Self>) self.type = static_cast<OperationType>(stored_type & ~kDeadlineFlag);
+  }
 };
 
 // One write command or transaction. It has one position.
@@ -101,7 +122,8 @@ Result<Segment> decode_segment(SharedBytes bytes);
 
 class SegmentBuilder {
  public:
-  void add_record(const LogRecord& record);
+  // With `log_time_ms`, the record is stored with a first operation that sets the log time.
+  void add_record(const LogRecord& record, std::optional<uint64_t> log_time_ms = std::nullopt);
   void add_records(const SegmentBuilder& other) {
     records_ += other.records_;
     record_count_ += other.record_count_;

@@ -16,16 +16,32 @@ namespace fstore {
 
 struct Subtree {
   PageReference page;
-  uint8_t level = 0;  // 0 for a leaf.
+  uint8_t level = 0;                                         // 0 for a leaf.
+  uint64_t min_deadline_ms : kDeadlineBits = kNoDeadlineMs;  // Of its rows.
+
+  // Of the stored level: the deadline follows it.
+  static constexpr uint16_t kDeadlineFlag = 0x100;
 
   // If true, it holds one row, whose key is that of its entry in its parent.
   [[nodiscard]] bool is_large_leaf() const { return page.get_plain_length() > kMaxSharedLeafBytes && level == 0; }
   bool operator==(const Subtree&) const = default;
-  static void visit_fields(auto& self, auto& archive) { archive(self.page, self.level); }
+  template <typename Self>
+  static void visit_fields(Self& self, auto& archive) {
+    uint64_t deadline_ms = self.min_deadline_ms;
+    auto stored_level = static_cast<uint16_t>(self.level | (deadline_ms != kNoDeadlineMs ? kDeadlineFlag : 0));
+    archive(self.page, stored_level);
+    if ((stored_level & kDeadlineFlag) != 0) archive(deadline_ms);
+    if constexpr (!std::is_const_v<Self>) {
+      if (stored_level >= 2 * kDeadlineFlag || deadline_ms > kNoDeadlineMs) archive.invalidate();
+      self.level = static_cast<uint8_t>(stored_level);
+      self.min_deadline_ms = deadline_ms;
+    }
+  }
 };
 
 inline Subtree get_child_subtree(PageView page, size_t index) {
-  return {page.get_child(index), static_cast<uint8_t>(page.get_level() - 1)};
+  return {page.get_child(index), static_cast<uint8_t>(page.get_level() - 1),
+          page.has_deadlines() ? page.get_row(index).deadline_ms : kNoDeadlineMs};
 }
 
 // An immutable B+tree.
@@ -49,6 +65,12 @@ struct TableDescriptor {
   std::vector<Tree> runs;  // Newest first; none is empty.
 
   [[nodiscard]] bool is_empty() const { return base.is_empty() && runs.empty(); }
+  // Rows that are hidden by newer ones count too.
+  [[nodiscard]] uint64_t find_min_deadline_ms() const {
+    uint64_t deadline_ms = base.root.min_deadline_ms;
+    for (const Tree& run : runs) deadline_ms = std::min<uint64_t>(deadline_ms, run.root.min_deadline_ms);
+    return deadline_ms;
+  }
   bool operator==(const TableDescriptor&) const = default;
   static void visit_fields(auto& self, auto& archive) { archive(self.base, self.runs); }
 };
@@ -89,7 +111,7 @@ struct FullCatalog {
 // of the changes since the empty database.
 struct Manifest {
   static constexpr ObjectType kType = ObjectType::kManifest;
-  static constexpr uint8_t kNewestVersion = 3;
+  static constexpr uint8_t kNewestVersion = 4;
   Checkpoint checkpoint;
   std::vector<CatalogEntry> tables;
   std::vector<TableId> dropped_tables;
@@ -100,8 +122,10 @@ struct Manifest {
   // From stored format 4 on, the full catalog that this checkpoint's root is the first to name. Otherwise it is empty.
   FullCatalog completed_catalog;
   std::vector<PositionGap> position_gaps;  // The new ones. Empty before stored format 5.
+  uint64_t log_time_ms = 0;                // At the checkpoint's position. 0 until the first row gets a deadline.
 
   [[nodiscard]] uint8_t get_version() const {
+    if (log_time_ms > 0) return 4;
     if (!position_gaps.empty()) return 3;
     return completed_catalog.shard_count > 0 ? 2 : 1;
   }
@@ -109,6 +133,7 @@ struct Manifest {
     archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees, self.leases);
     if (archive.get_version() >= 2) archive(self.completed_catalog);
     if (archive.get_version() >= 3) archive(self.position_gaps);
+    if (archive.get_version() >= 4) archive(self.log_time_ms);
   }
 };
 

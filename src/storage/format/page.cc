@@ -19,17 +19,24 @@ size_t find_partition_point(size_t begin, size_t end, auto is_before) {
   return begin + (is_before(begin) ? 1 : 0);
 }
 
+// `output` has the header and the tags.
 void append_offsets_and_entries(std::span<const Row> rows, std::string& output) {
   size_t offset = output.size() + (rows.size() + 1) * sizeof(uint32_t);
   for (const Row& row : rows) {
     append_fixed(output, static_cast<uint32_t>(offset));
-    offset += sizeof(uint16_t) + row.key.size() + row.value.size();
+    offset += sizeof(uint16_t) + row.key.size() + get_deadline_bytes(row.deadline_ms) + row.value.size();
   }
   append_fixed(output, static_cast<uint32_t>(offset));
   output.reserve(offset);
   for (const Row& row : rows) {
-    append_fixed(output, static_cast<uint16_t>(row.key.size() | (row.is_deleted ? PageView::kDeletedBit : 0)));
-    output.append(row.key).append(row.value);
+    append_fixed(output, static_cast<uint16_t>(row.key.size() | (row.is_deleted ? PageView::kDeletedBit : 0) |
+                                               (row.has_deadline() ? PageView::kDeadlineBit : 0)));
+    output.append(row.key);
+    if (row.has_deadline()) {
+      append_fixed<uint64_t>(output, row.deadline_ms);
+      output[offsetof(Header, version)] = 2;
+    }
+    output.append(row.value);
   }
 }
 
@@ -45,16 +52,31 @@ bool has_valid_structure(std::string_view bytes) {
   for (size_t index = 1; index <= entry_count; ++index) {
     const size_t end = load_fixed<uint32_t>(&bytes[offsets_begin + index * sizeof(uint32_t)]);
     if (end > bytes.size() || end < begin + sizeof(uint16_t)) return false;
-    const size_t key_length = load_fixed<uint16_t>(&bytes[begin]) & ~PageView::kDeletedBit;
+    const auto key_field = load_fixed<uint16_t>(&bytes[begin]);
+    const size_t key_length = key_field & PageView::kKeyLengthMask;
     const size_t key_end = begin + sizeof(uint16_t) + key_length;
-    if (key_end > end || key_length < header.prefix_length) return false;
-    if (header.level > 0 && end - key_end != kStoredReferenceBytes) return false;
+    const bool has_deadline = (key_field & PageView::kDeadlineBit) != 0;
+    const size_t value_begin = key_end + (has_deadline ? sizeof(uint64_t) : 0);
+    if (value_begin > end || key_length < header.prefix_length) return false;
+    if (header.level > 0 && end - value_begin != kStoredReferenceBytes) return false;
+    if (has_deadline && (header.version < 2 || (key_field & PageView::kDeletedBit) != 0 ||
+                         load_fixed<uint64_t>(&bytes[key_end]) > kMaxDeadlineMs)) {
+      return false;
+    }
     begin = end;
   }
   return begin == bytes.size();
 }
 
 }  // namespace
+
+uint64_t PageView::find_min_deadline_ms() const {
+  uint64_t min_deadline_ms = kNoDeadlineMs;
+  for (size_t index = 0; has_deadlines() && index < get_entry_count(); ++index) {
+    min_deadline_ms = std::min<uint64_t>(min_deadline_ms, get_row(index).deadline_ms);
+  }
+  return min_deadline_ms;
+}
 
 size_t PageView::count_keys_below(std::string_view key) const {
   return find_partition_point(0, get_entry_count(), [&](size_t index) { return get_key(index) < key; });
@@ -118,14 +140,13 @@ void build_interior_page(uint8_t level, std::span<const ChildEntry> children, st
     append_fixed(output, PageView::get_interior_tag(child.first_key, prefix_length));
     char* reference = references[entries.size()].data();
     store_reference(reference, child.page);
-    entries.push_back({child.first_key, {reference, kStoredReferenceBytes}});
+    entries.push_back({child.first_key, {reference, kStoredReferenceBytes}, false, child.min_deadline_ms});
   }
   append_offsets_and_entries(entries, output);
 }
 
 void replace_child(std::string& interior_page, size_t index, const PageReference& child) {
-  const ptrdiff_t offset = PageView(interior_page.data()).get_row(index).value.data() - interior_page.data();
-  store_reference(interior_page.data() + offset, child);
+  store_reference(&interior_page[PageView(interior_page.data()).get_child_offset(index)], child);
 }
 
 }  // namespace fstore

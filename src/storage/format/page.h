@@ -16,7 +16,7 @@
 namespace fstore {
 
 // The first byte of a page is its version: the oldest one that can express it.
-inline constexpr uint8_t kNewestPageVersion = 1;
+inline constexpr uint8_t kNewestPageVersion = 2;  // Version 2 adds deadlines.
 
 // A key with its hash, which the filters and leaf tags of all of a table's layers share.
 struct HashedKey {
@@ -29,6 +29,7 @@ struct HashedKey {
 struct ChildEntry {
   std::string first_key;
   PageReference page;
+  uint64_t min_deadline_ms = kNoDeadlineMs;  // Of the rows below it.
 };
 
 // Read access to a page that passed verify_page() or came from a builder. It has at least one entry.
@@ -52,11 +53,15 @@ class PageView {
   [[nodiscard]] size_t get_length() const { return get_entry_offset(get_entry_count()); }
   [[nodiscard]] std::string_view get_bytes() const { return {bytes_, get_length()}; }
 
+  // In an interior page, the deadline is the earliest one below the child.
   [[nodiscard]] Row get_row(size_t index) const {
     const char* begin = bytes_ + get_entry_offset(index);
     const char* end = bytes_ + get_entry_offset(index + 1);
     const auto key_field = load_fixed<uint16_t>(begin);
-    const std::string_view key(begin + sizeof key_field, key_field & ~kDeletedBit);
+    const std::string_view key(begin + sizeof key_field, key_field & kKeyLengthMask);
+    if ((key_field & kDeadlineBit) != 0) [[unlikely]] {
+      return {key, {key.end() + sizeof(uint64_t), end}, false, load_fixed<uint64_t>(key.end())};
+    }
     return {key, {key.end(), end}, (key_field & kDeletedBit) != 0};
   }
   [[nodiscard]] std::string_view get_key(size_t index) const { return get_row(index).key; }
@@ -64,7 +69,18 @@ class PageView {
     for (size_t index = 0; index < get_entry_count(); ++index) rows.push_back(get_row(index));
   }
   // For interior pages.
-  [[nodiscard]] PageReference get_child(size_t index) const { return load_reference(get_row(index).value.data()); }
+  [[nodiscard]] PageReference get_child(size_t index) const { return load_reference(bytes_ + get_child_offset(index)); }
+  [[nodiscard]] size_t get_child_offset(size_t index) const {
+    return get_entry_offset(index + 1) - kStoredReferenceBytes;
+  }
+  [[nodiscard]] ChildEntry get_child_entry(size_t index) const {
+    const Row entry = get_row(index);
+    return {std::string(entry.key), get_child(index), entry.deadline_ms};
+  }
+
+  [[nodiscard]] bool has_deadlines() const { return get_header().version >= 2; }
+  // Of the rows in it or below it.
+  [[nodiscard]] uint64_t find_min_deadline_ms() const;
 
   [[nodiscard]] bool has_filter() const { return get_header().filter_word_count > 0; }
   // False only if the page has a filter that excludes the key from its subtree.
@@ -108,6 +124,8 @@ class PageView {
     uint32_t filter_word_count;
   };
   static constexpr unsigned kDeletedBit = 0x8000;
+  static constexpr unsigned kDeadlineBit = 0x4000;  // A u64 deadline follows the key.
+  static constexpr unsigned kKeyLengthMask = kDeadlineBit - 1;
 
   // A leaf's tag is one byte of the key's hash; an interior page's is the four key bytes after the shared prefix.
   static size_t get_tag_bytes(uint8_t level) { return level == 0 ? sizeof(uint8_t) : sizeof(uint32_t); }
@@ -146,9 +164,14 @@ inline constexpr size_t kMaxSharedLeafBytes = kMaxPageBytes + sizeof(PageView::H
 // Checks the checksum in `reference`, the version and the structure.
 Status verify_page(std::string_view bytes, const PageReference& reference);
 
+inline size_t get_deadline_bytes(uint64_t deadline_ms) { return deadline_ms != kNoDeadlineMs ? sizeof(uint64_t) : 0; }
 // The bytes that `row` adds to a leaf.
-inline size_t get_stored_size(const Row& row) { return row.key.size() + row.value.size() + 7; }
-inline size_t get_stored_size(const ChildEntry& child) { return child.first_key.size() + kStoredReferenceBytes + 10; }
+inline size_t get_stored_size(const Row& row) {
+  return row.key.size() + row.value.size() + get_deadline_bytes(row.deadline_ms) + 7;
+}
+inline size_t get_stored_size(const ChildEntry& child) {
+  return child.first_key.size() + kStoredReferenceBytes + get_deadline_bytes(child.min_deadline_ms) + 10;
+}
 
 // The builders replace the content of `output`. Entries are sorted by key, and there is at least one.
 void build_leaf_page(std::span<const Row> rows, std::string& output);

@@ -20,6 +20,15 @@ inline constexpr size_t kMaxTableNameBytes = 255;
 inline constexpr size_t kMaxKeyBytes = 4 * kKiB;
 inline constexpr size_t kMaxValueBytes = 16 * kMiB;
 
+// A row's deadline is a Unix time in milliseconds. Its width keeps the structures that hold one at their size.
+inline constexpr int kDeadlineBits = 56;
+inline constexpr uint64_t kNoDeadlineMs = (uint64_t{1} << kDeadlineBits) - 1;
+inline constexpr uint64_t kMaxDeadlineMs = kNoDeadlineMs - 1;
+
+// A row is absent at every position whose log time has passed its deadline. Times are rounded down, so a row that
+// expired when they are equal could lose a part of its last millisecond.
+constexpr bool has_expired(uint64_t deadline_ms, uint64_t log_time_ms) { return deadline_ms < log_time_ms; }
+
 constexpr PackId make_pack_id(Term term, uint32_t serial) { return uint64_t{term} << 32 | serial; }
 constexpr Term get_pack_term(PackId pack) { return static_cast<Term>(pack >> 32); }
 
@@ -50,6 +59,12 @@ struct Row {
   std::string_view key;
   std::string_view value;
   bool is_deleted = false;
+  uint64_t deadline_ms : kDeadlineBits = kNoDeadlineMs;
+
+  [[nodiscard]] bool has_deadline() const { return deadline_ms != kNoDeadlineMs; }
+  [[nodiscard]] bool is_absent_at(uint64_t log_time_ms) const {
+    return is_deleted || has_expired(deadline_ms, log_time_ms);
+  }
 };
 
 }  // namespace fstore

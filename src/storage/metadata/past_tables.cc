@@ -26,7 +26,7 @@ class TableReplay {
       FSTORE_CO_RETURN_IF_ERROR(co_await replay_log(store, root, start, {*position},
                                                     make_visitor(&TableReplay::visit_skipped_row), retry_limit));
     }
-    PastTables result{*position};
+    PastTables result{*position, catalog_.log_time_ms};
     for (const TableId table : selected_tables_) result.tables.push_back(std::move(catalog_.tables.at(table)));
     std::ranges::sort(result.tables, {}, &CatalogEntry::name);
     co_return result;
@@ -44,7 +44,9 @@ class TableReplay {
 
   Status apply_operation(const Operation& operation) {
     const TableId table = operation.table;
-    if (!operation.changes_schema()) {
+    if (operation.type == OperationType::kSetLogTime) {
+      catalog_.log_time_ms = operation.deadline_ms;
+    } else if (operation.changes_row()) {
       if (selected_tables_.contains(table)) return callbacks_.visit_row(operation);
       skipped_tables_.insert(table);
     } else if (operation.type == OperationType::kDropTable) {
@@ -59,7 +61,7 @@ class TableReplay {
   }
 
   Status visit_skipped_row(const Operation& operation) {
-    if (operation.changes_schema() || !skipped_tables_.contains(operation.table)) return {};
+    if (!operation.changes_row() || !skipped_tables_.contains(operation.table)) return {};
     return callbacks_.visit_row(operation);
   }
 

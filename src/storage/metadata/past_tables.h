@@ -7,6 +7,7 @@ namespace fstore {
 
 struct PastTables {
   Position position = 0;
+  uint64_t log_time_ms = 0;
   // The tables at that position, sorted by name, with the trees that they had in the checkpoint or were imported with.
   std::vector<CatalogEntry> tables;
 };

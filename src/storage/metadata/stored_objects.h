@@ -25,7 +25,8 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
     if (object) {
       if constexpr (std::same_as<T, Root>) {
         store.bind_database(object->database_id, object->key_namespace);
-        if (stored->response_time_ms) store.record_response_time(*stored->response_time_ms, request_time);
+        if (stored->response_time_ms)
+          store.record_response_time(*stored->response_time_ms, request_time, get_current_time() - request_time);
       }
       co_return object;
     }

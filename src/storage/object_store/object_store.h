@@ -164,10 +164,12 @@ class ObjectStore {
   void set_key_namespace(KeyNamespace key_namespace) { key_namespace_id_ = key_namespace.id; }
   [[nodiscard]] KeyNamespace get_key_namespace() const { return {key_namespace_id_}; }
 
-  // Records the `Date` of the response to a request that started at `request_time`.
-  void record_response_time(uint64_t response_time_ms, TimePoint request_time);
+  // Records the `Date` of the response to a request that started at `request_time` and took `duration`.
+  void record_response_time(uint64_t response_time_ms, TimePoint request_time, Duration duration = {});
   // An upper bound of the store's clock at `time`, without the forward steps since the first recorded response.
   [[nodiscard]] uint64_t get_max_clock_time_ms(TimePoint time) const;
+  // A lower bound of the store's clock at `time`, from the last fast response. It is usually within a second.
+  [[nodiscard]] std::optional<uint64_t> find_min_clock_time_ms(TimePoint time) const;
 
  private:
   friend Task<Status> visit_pages(ObjectStore& store, ListRequest request,
@@ -179,6 +181,7 @@ class ObjectStore {
   std::optional<uint64_t> database_id_ ABSL_GUARDED_BY(binding_mutex_);
   std::atomic<uint64_t> key_namespace_id_ = 0;
   std::atomic<int64_t> min_clock_offset_ms_ = INT64_MAX;  // The store's clock minus the monotonic clock.
+  std::atomic<int64_t> last_clock_offset_ms_ = INT64_MAX;
 };
 
 }  // namespace fstore

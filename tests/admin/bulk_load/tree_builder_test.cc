@@ -63,7 +63,7 @@ TEST(TreeBuilderTest, JoinsFragmentsIntoATreeThatReferencesEveryPageOnce) {
     TreeBuilder builder(sink, kPageBytes);
     for (const auto& [key, value] : rows) {
       if (random() % mean_fragment_row_count == 0) builder.add_fragment(fragment_builder.finish_fragment());
-      fragment_builder.add_row(key, value);
+      fragment_builder.add_row({key, value});
     }
     builder.add_fragment(fragment_builder.finish_fragment());
     const Tree tree = builder.finish_tree();
@@ -82,7 +82,7 @@ TEST(TreeBuilderTest, WritesNoPageForAnEmptyTreeAndOneForASmallTree) {
   MemorySink sink;
   TreeBuilder builder(sink);
   EXPECT_TRUE(builder.finish_tree().is_empty());
-  builder.add_row("", "");
+  builder.add_row({"", ""});
   EXPECT_EQ(builder.finish_tree().root.level, 0);
   EXPECT_EQ(sink.pages.size(), 1);
 }
@@ -91,7 +91,7 @@ TEST(TreeBuilderTest, GivesSingleLargeLeafAParent) {
   MemorySink sink;
   TreeBuilder builder(sink);
   const Rows rows{{"key", std::string(kMaxSharedLeafBytes, 'v')}};
-  builder.add_row(rows.front().first, rows.front().second);
+  builder.add_row({rows.front().first, rows.front().second});
   const Tree tree = builder.finish_tree();
   EXPECT_EQ(tree.root.level, 1);
   Rows stored_rows;

@@ -25,7 +25,7 @@ struct ExternalSortTest : testing::Test {
       for (size_t count = random() % 5; count > 0; --count) key.push_back(static_cast<char>(random() % 3 * 127));
       std::string value(random() % (random() % 300 == 0 ? 100'000 : 100), static_cast<char>(line));
       const auto table_index = static_cast<uint32_t>(random() % 3);
-      ASSERT_TRUE(buffer.add_row({table_index, key}, value, {line}));
+      ASSERT_TRUE(buffer.add_row(table_index, {key, value}, {line}));
       expected_rows.emplace_back(table_index, std::move(key), line, std::move(value));
     }
     runs = buffer.flush_runs().value();

@@ -15,7 +15,7 @@ using testing::StartsWith;
 std::vector<std::string> describe_mutations(const Transaction& transaction) {
   constexpr std::array kTypeNames = {"create", "drop", "truncate", "rename", "put", "delete", "expect", "absent"};
   std::vector<std::string> descriptions;
-  for (const auto& [type, table, key, value, update, is_table_optional] : transaction) {
+  for (const auto& [type, table, key, value, update, is_table_optional, expiry] : transaction) {
     descriptions.push_back(fmt::format("{} {}/{}/{}", kTypeNames.at(static_cast<size_t>(type)), table, key, value));
   }
   return descriptions;

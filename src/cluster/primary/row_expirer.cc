@@ -1,0 +1,166 @@
+#include "cluster/primary/row_expirer.h"
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+// A row vanishes within two intervals and one commit. Without log nodes, each advance of the log costs a PUT.
+constexpr Duration kQuorumCheckInterval = 20ms;
+constexpr Duration kStoreCheckInterval = 250ms;
+
+constexpr size_t kMaxWorkerCount = 4;
+// A sweep yields to those of other tables after this many steps, or once it has used this many bytes of pages.
+constexpr int kMaxTurnStepCount = 64;
+constexpr size_t kMaxTurnBytes = kMiB;
+constexpr Duration kStepPause = 1ms;
+constexpr Duration kBlockedPause = 10ms;
+constexpr Duration kFetchTimeout = 30s;
+constexpr Duration kFailedFetchPause = 1s;
+
+// The rate limit of all sweeps together, as the time that their work counts for. The bytes that a step scans are free
+// up to a multiple of those that it expires, so that sweeps keep up once a large share of a table has expired.
+constexpr Duration kStepCost = 100us;
+constexpr Duration kExpiredRowCost = 4us;
+constexpr Duration kScannedKiBCost = 125us;
+constexpr size_t kFreeScanFactor = 4;
+constexpr Duration kMaxBurst = 100ms;
+// A purge waits for sweeps, so scanned bytes are free for this long after each of its requests.
+constexpr Duration kPurgeDuration = 5s;
+constexpr Duration kPurgeReplyTimeout = 1s;
+
+}  // namespace
+
+RowExpirer::RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWriter& writer,
+                       absl::AnyInvocable<bool()> can_append)
+    : replica_(replica),
+      sequencer_(sequencer),
+      deadlines_(sequencer.get_deadlines()),
+      writer_(writer),
+      can_append_(std::move(can_append)),
+      reader_(replica.reclaimer) {
+  tasks_.spawn(watch_deadlines());
+}
+
+RowExpirer::~RowExpirer() {
+  ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
+  statistics.table_count = statistics.sweep_lag_ms = 0;
+}
+
+void RowExpirer::submit_purge_request(const PurgeRequest& request, Promise<PurgeReply> reply) {
+  std::vector<bool> is_finished(request.ids.size());
+  if (request.checkpoint_id > replica_.roots.get_newest_root()->checkpoint.id) return reply.set_value(is_finished);
+  if (request.checkpoint_id > purge_checkpoint_id_) {
+    purge_checkpoint_id_ = request.checkpoint_id;
+    purge_log_time_ms_ = sequencer_.get_logged_time_ms();
+  }
+  purge_request_time_ = get_current_time();
+  for (size_t index = 0; index < request.ids.size(); ++index) {
+    is_finished[index] =
+        !has_expired(deadlines_.find_min_deadline_ms(request.ids[index]).value_or(kNoDeadlineMs), purge_log_time_ms_);
+  }
+  tasks_.spawn(reply_after_commit(std::move(is_finished), std::move(reply)));
+}
+
+Task<> RowExpirer::reply_after_commit(std::vector<bool> is_finished, Promise<PurgeReply> reply) {
+  const Position position = writer_.get_appended_position();
+  const TimePoint deadline = get_current_time() + kPurgeReplyTimeout;
+  while (writer_.get_committed_position() < position && get_current_time() < deadline)
+    co_await sleep_for(kBlockedPause);
+  if (writer_.get_committed_position() < position) is_finished.assign(is_finished.size(), false);
+  reply.set_value(std::move(is_finished));
+}
+
+Duration RowExpirer::get_check_interval() const {
+  // The spacing is 0 while the log switches between the log nodes and the store.
+  return writer_.get_appender().get_limits().spacing <= 1ms ? kQuorumCheckInterval : kStoreCheckInterval;
+}
+
+Task<> RowExpirer::watch_deadlines() {
+  while (true) {
+    if (replica_.engine.get_expiry_statistics().table_count == 0) co_await deadlines_.wait_for_deadlines();
+    const Duration interval = get_check_interval();
+    co_await sleep_for(interval);
+    const uint64_t time_ms = sequencer_.update_time();
+    ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
+    statistics.table_count = deadlines_.get_table_count();
+    statistics.sweep_lag_ms = time_ms - std::min(time_ms, deadlines_.get_min_deadline_ms());
+    if (!can_append_()) continue;
+    while (const std::optional<TableId> table = deadlines_.begin_sweep(time_ms)) sweeps_.push_back({{*table}});
+    while (!sweeps_.empty() && workers_.get_task_count() < kMaxWorkerCount) workers_.spawn(run_sweeps());
+    // A sweep gets one interval to finish. If it finds that the row has been replaced, the log need not advance.
+    const uint64_t due_ms = std::max(deadlines_.get_min_deadline_ms(), sequencer_.get_logged_time_ms());
+    if (due_ms + to_milliseconds(interval) <= time_ms) sequencer_.advance_log_time();
+  }
+}
+
+Task<> RowExpirer::run_sweeps() {
+  while (!sweeps_.empty()) {
+    Sweep sweep = std::move(sweeps_.front());
+    sweeps_.pop_front();
+    if (!co_await run_turn(sweep)) sweeps_.push_back(std::move(sweep));
+  }
+}
+
+Task<bool> RowExpirer::run_turn(Sweep& sweep) {
+  PageLoader loader(replica_.fetcher, PageLoader::Mode::kBackground);
+  for (int step_count = 0; step_count < kMaxTurnStepCount;) {
+    co_await sleep_for(std::max<Duration>(kStepPause, next_step_time_ - get_current_time()));
+    const size_t pinned_bytes = loader.get_pinned_bytes();
+    const Progress progress = run_step(sweep, loader);
+    if (progress == Progress::kFinished) co_return true;
+    if (progress == Progress::kBlocked) {
+      co_await sleep_for(kBlockedPause);
+      break;
+    }
+    if (progress == Progress::kContinues) ++step_count;
+    // Only after progress, so that a step that needs several rounds of fetches keeps its pages.
+    const bool needs_other_pages = progress == Progress::kMissingPages || loader.get_pinned_bytes() > pinned_bytes;
+    if (step_count > 0 && needs_other_pages && pinned_bytes >= kMaxTurnBytes) break;
+    if (progress == Progress::kContinues) continue;
+    record_rare_branch("sweep suspended for a page");
+    if (const Status status = co_await loader.fetch_missing_pages(get_current_time() + kFetchTimeout); !status) {
+      replica_.errors.report_error("searching for expired rows", status.error());
+      co_await sleep_for(kFailedFetchPause);
+      break;
+    }
+  }
+  co_return false;
+}
+
+// The search and the append do not suspend, so no record comes between them.
+RowExpirer::Progress RowExpirer::run_step(Sweep& sweep, PageLoader& loader) {
+  SweepRange& range = sweep.range;
+  const std::optional<uint64_t> min_deadline_ms = deadlines_.find_min_deadline_ms(range.table);
+  if (!min_deadline_ms) return Progress::kFinished;
+  if (!can_append_()) return Progress::kBlocked;
+  range.min_deadline_ms = *min_deadline_ms;
+  range.time_ms = sequencer_.update_time();
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  // Only a successor's checkpoint can move the engine past this writer.
+  if (snapshot->point.position != writer_.get_committed_position()) return Progress::kBlocked;
+  const ReadSection section(reader_);
+  std::optional<SweepStep> step = find_expired_rows(*snapshot, range, loader);
+  if (!step) return Progress::kMissingPages;
+  charge_step(*step);
+  if (!sequencer_.try_expire_rows(range.table, std::move(step->expired_keys))) return Progress::kBlocked;
+  sweep.min_deadline_ms = std::min(sweep.min_deadline_ms, step->min_deadline_ms);
+  if (!step->end_key) {
+    deadlines_.finish_sweep(range.table, sweep.min_deadline_ms);
+    return Progress::kFinished;
+  }
+  range.first_key = std::move(*step->end_key);
+  return Progress::kContinues;
+}
+
+void RowExpirer::charge_step(const SweepStep& step) {
+  const size_t charged_bytes =
+      get_current_time() - purge_request_time_ < kPurgeDuration
+          ? 0
+          : step.scanned_bytes - std::min(step.scanned_bytes, kFreeScanFactor * step.expired_bytes);
+  next_step_time_ = std::max(next_step_time_, get_current_time() - kMaxBurst) + kStepCost +
+                    std::ssize(step.expired_keys) * kExpiredRowCost +
+                    static_cast<int64_t>(charged_bytes / kKiB) * kScannedKiBCost;
+}
+
+}  // namespace fstore

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/checkpoint/purge_request.h"
+#include "cluster/primary/sequencer.h"
+#include "cluster/primary/sweep_step.h"
+
+namespace fstore {
+
+// The primary's background work for rows with deadlines. Its memory grows only with the number of tables.
+//
+// A row vanishes when the log time passes its deadline, so the expirer advances a log that has no other writes. It also
+// sweeps each table whose earliest deadline has passed, and logs the deletion of the expired rows. That frees their
+// space and finds the next deadline. A sweep of a large table may take long, but no read depends on it.
+class RowExpirer {
+ public:
+  // It appends records only while `can_append` returns true.
+  RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWriter& writer,
+             absl::AnyInvocable<bool()> can_append);
+  ~RowExpirer();
+  RowExpirer(const RowExpirer&) = delete;
+  RowExpirer& operator=(const RowExpirer&) = delete;
+
+  // For PurgeStep::kExpire.
+  void submit_purge_request(const PurgeRequest& request, Promise<PurgeReply> reply);
+
+ private:
+  struct Sweep {
+    SweepRange range;
+    uint64_t min_deadline_ms = kNoDeadlineMs;  // Of the rows before the range.
+  };
+  enum class Progress : uint8_t { kFinished, kContinues, kMissingPages, kBlocked };
+
+  Task<> reply_after_commit(std::vector<bool> is_finished, Promise<PurgeReply> reply);
+  Task<> watch_deadlines();
+  Task<> run_sweeps();
+  // Returns true if the sweep has ended.
+  Task<bool> run_turn(Sweep& sweep);
+  Progress run_step(Sweep& sweep, PageLoader& loader);
+  void charge_step(const SweepStep& step);
+  [[nodiscard]] Duration get_check_interval() const;
+
+  Replica replica_;
+  Sequencer& sequencer_;
+  DeadlineTracker& deadlines_;
+  const LogWriter& writer_;
+  absl::AnyInvocable<bool()> can_append_;
+  Reclaimer::Reader reader_;
+  std::deque<Sweep> sweeps_;  // Those that wait for their turn.
+  TimePoint next_step_time_ = kDistantPast;
+  uint64_t purge_checkpoint_id_ = 0;  // The highest that a purge has named.
+  uint64_t purge_log_time_ms_ = 0;    // At least that of this checkpoint.
+  TimePoint purge_request_time_ = kDistantPast;
+  TaskGroup workers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore
