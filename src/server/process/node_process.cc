@@ -13,6 +13,9 @@ constexpr Duration kHandoverTimeout = 20s;
 // A load balancer opens connections to a node until its checks of /readyz have failed.
 constexpr Duration kLoadBalancerDelay = 2s;
 constexpr Duration kRolePollInterval = 10ms;
+constexpr Duration kPollingReviewInterval = 500ms;
+// The control thread also waits for the sync of a log node, so it polls for longer than a reader.
+constexpr int kControlPollFactor = 3;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
 constexpr size_t kBackgroundDiskDepth = 4;
@@ -103,6 +106,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   feed_loop_.post(lower_current_thread_priority_slightly);
   node_->start();
   control_loop_.enable_precise_timers();  // Batches and probes are paced in fractions of a millisecond.
+  control_loop_.post([this, poll_time = options.server.busy_poll_time, can_lead = options.node.is_promotable()] {
+    if (can_lead && poll_time > 0s) control_tasks_.spawn(poll_while_primary(kControlPollFactor * poll_time));
+  });
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");
@@ -133,6 +139,16 @@ NodeProcess::~NodeProcess() {
   store_.reset();
   disk_.reset();
   hot_page_disk_.reset();
+}
+
+// Each write wakes the control thread twice. A follower's readers have a better use for the CPU.
+Task<> NodeProcess::poll_while_primary(Duration poll_time) {
+  for (bool was_primary = false;; co_await sleep_for(kPollingReviewInterval)) {
+    const bool is_primary = node_->get_status().is_primary;
+    if (std::exchange(was_primary, is_primary) != is_primary) {
+      control_loop_.enable_busy_polling(is_primary ? poll_time : 0s);
+    }
+  }
 }
 
 Future<Status> NodeProcess::drain(std::optional<Duration> period) {

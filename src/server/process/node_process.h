@@ -42,6 +42,7 @@ class NodeProcess {
   Future<Status> drain(std::optional<Duration> period);
 
  private:
+  Task<> poll_while_primary(Duration poll_time);
   Task<> drain_node_and_server(std::optional<Duration> requested_period, Promise<Status> finished);
 
   // Declared first, because everything below posts to them or has timers on them.
