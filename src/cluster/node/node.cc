@@ -197,7 +197,7 @@ NodeStatus Node::get_status() const {
 Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) {
   ClientWrite write{client, std::move(transaction), term, start_time};
   Future<WriteResult> future = write.reply.get_future();
-  environment_.control.post([this, write = std::move(write)]() mutable { roles_.submit_write(std::move(write)); });
+  write_inbox_.add_write(std::move(write));
   return future;
 }
 

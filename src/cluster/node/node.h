@@ -13,6 +13,7 @@
 #include "cluster/node/cache_eraser.h"
 #include "cluster/node/node_api.h"
 #include "cluster/node/role_driver.h"
+#include "cluster/node/write_inbox.h"
 #include "engine/feed/change_feed.h"
 #include "engine/prewarm/hot_set_saver.h"
 #include "engine/prewarm/prewarmer.h"
@@ -94,6 +95,8 @@ class Node final : public NodeApi {
   ChallengeResponder responder_;
   PrimaryVerifier primary_verifier_;
   RoleDriver roles_;
+  WriteInbox write_inbox_{environment_.control, engine_,
+                          [this](ClientWrite write) { roles_.submit_write(std::move(write)); }};
   TaskGroup control_tasks_;
 
   TaskGroup adoption_tasks_;

@@ -1,8 +1,11 @@
 #include "engine/core/memtable.h"
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <span>
 
+#include "engine/core/persistent_map.h"
+#include "runtime/base/prefetch.h"
 #include "storage/format/key_filter.h"
 #include "storage/format/lease.h"
 
@@ -102,6 +105,50 @@ void Memtable::add_row(const Operation& operation, Position position) {
   if (operation.deadline_ms != kNoDeadlineMs) {
     uint64_t& min_deadline_ms = min_deadlines_.try_emplace(operation.table, kNoDeadlineMs).first->second;
     min_deadline_ms = std::min(min_deadline_ms, operation.deadline_ms);
+  }
+}
+
+void Memtable::prefetch_insertions(std::span<const LogRecord> records) const {
+  struct Search {
+    std::string_view key;
+    const Node* before;
+    const Node* after = nullptr;  // Its memory has been requested.
+    size_t level = kMaxHeight;
+
+    // Returns false at the end of the search.
+    bool advance() {
+      if (after != nullptr && after->get_key() < key) {
+        before = std::exchange(after, nullptr);
+        ++level;
+      }
+      while (level-- > 0) {
+        const Node* next = before->get_next(level);
+        if (next == nullptr || next == after) continue;
+        after = next;
+        prefetch_bytes(next, sizeof(Node) + (level + 1) * sizeof(Node::Link) + key.size());
+        return true;
+      }
+      return false;
+    }
+  };
+  boost::container::small_vector<Search, kMaxBatchSize> searches;
+  for (const LogRecord& record : records) {
+    if (record.empty() || record.front().changes_schema()) continue;
+    const Operation& operation = record.front();
+    const uint64_t hash = hash_table_key(operation.table, compute_hash(operation.key));
+    __builtin_prefetch(&filter_[get_filter_word_index(hash, kFilterWordCount)]);
+    __builtin_prefetch(&shortcuts_[hash % kShortcutCount]);
+    if (const Node* head = find_head(operation.table)) {
+      prefetch_bytes(head, sizeof(Node) + kMaxHeight * sizeof(Node::Link));
+      searches.push_back({operation.key, head});
+    }
+  }
+  while (!searches.empty()) {
+    size_t active_count = 0;
+    for (Search& search : searches) {
+      if (search.advance()) searches[active_count++] = search;
+    }
+    searches.erase(searches.begin() + static_cast<ptrdiff_t>(active_count), searches.end());
   }
 }
 

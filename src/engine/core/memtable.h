@@ -48,6 +48,9 @@ class Memtable {
   void retain_segment(SharedBytes segment_bytes);
   void add_row(const Operation& operation, Position position);
   void add_schema_change(const Operation& operation, uint64_t schema_epoch);
+  // Loads what add_row() reads for the first operation of each record into the CPU cache. The searches run in lockstep,
+  // so that their cache misses overlap.
+  void prefetch_insertions(std::span<const LogRecord> records) const;
   void freeze(const LogPoint& end) { end_ = end; }
   void set_log_time(uint64_t log_time_ms) { log_time_ms_ = log_time_ms; }
   // The earliest deadline among all versions of a table's rows, for the tables that have one.

@@ -46,6 +46,10 @@ bool SegmentApplication::apply_slice(const Snapshot& current, Memtable& memtable
     handle_cursor_ = first_cursor_;
   }
   const bool is_memtable_complete = visit_operations(memtable_cursor_, max_cost, [&](const Operation& operation) {
+    if (memtable_cursor_.operation_index == 1 && memtable_cursor_.record_index % kMaxBatchSize == 0) {
+      const auto records = std::span(segment_->records).subspan(memtable_cursor_.record_index);
+      memtable.prefetch_insertions(records.first(std::min(records.size(), kMaxBatchSize)));
+    }
     add_operation(operation, segment_->header.previous_position + memtable_cursor_.record_index + 1, memtable);
   });
   if (!is_memtable_complete || schema_change_position_ == 0) return is_memtable_complete;
