@@ -80,6 +80,8 @@ class LogPublisher {
   Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
   Task<> send_roots();
+  Task<> send_batches();
+  void discard_old_batches();
   [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);
 
@@ -98,6 +100,7 @@ class LogPublisher {
   TimePoint switchover_request_time_ = kDistantPast;
   CacheCoordinator coordinator_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
+  Signal batch_published_;
   TaskGroup tasks_;
 };
 
