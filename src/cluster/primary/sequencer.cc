@@ -6,6 +6,7 @@
 #include "cluster/primary/lease_request.h"
 #include "cluster/primary/tenant_limiter.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/prefetch.h"
 
 namespace fstore {
 namespace {
@@ -14,6 +15,7 @@ using Outcome = WriteResult::Outcome;
 
 constexpr size_t kLogBytesPerCpuCost = 256;
 constexpr int kChecksPerTimeout = 20;
+constexpr size_t kPrefetchDistance = 4;  // In writes.
 constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
@@ -382,6 +384,11 @@ Task<> Sequencer::prefetch_conditions(const Write& write, ConditionReader& condi
 void Sequencer::reply_to_committed_writes() {
   for (; !sequenced_.empty() && sequenced_.front().batch_index < writer_.get_committed_batch_count();
        sequenced_.pop_front()) {
+    if (sequenced_.size() > kPrefetchDistance) {
+      const SequencedWrite& later = sequenced_[kPrefetchDistance];
+      prefetch_bytes(later.record.data(), sizeof(Operation));
+      prefetch_bytes(later.write.transaction.data(), sizeof(Mutation));
+    }
     SequencedWrite& sequenced = sequenced_.front();
     uncommitted_rows_.remove_record(sequenced.record);
     row_versions_.record_commit(sequenced.record);

@@ -50,7 +50,8 @@ void GenerationWriter::send_batches(Member& member) {
   for (; member.sent_count < get_appended_count() && get_stream_offset(member.sent_count) < window_end;
        ++member.sent_count) {
     const SharedBytes& batch = kept_batches_[member.sent_count - first_kept_index_].bytes;
-    member.channel->send_message(encode_message(Append{member.id, member.sent_count, *batch}));
+    member.channel->send_message(
+        encode_message(Append{member.id, member.sent_count, *batch}, batch->size() + kBatchOverheadBytes));
   }
 }
 

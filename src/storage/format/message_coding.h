@@ -14,9 +14,11 @@ namespace fstore {
 // Values below 16 are those of ObjectType, because stored objects are sent on the same streams.
 enum class MessageType : uint8_t;
 
+// A large message is not copied again if it takes at most `reserved_bytes`.
 template <typename Message>
-SharedBytes encode_message(const Message& message) {
+SharedBytes encode_message(const Message& message, size_t reserved_bytes = 0) {
   std::string bytes = begin_envelope(static_cast<ObjectType>(Message::kType));
+  bytes.reserve(reserved_bytes);
   Encoder{bytes}(message);
   finish_envelope(bytes);
   return share_bytes(std::move(bytes));
