@@ -225,6 +225,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   for (CLI::Option* option : {
            add_duration_option(command, "--checkpoint-interval", primary.checkpoint.interval,
                                "Time between checkpoints", 1ms),
+           command.add_flag("--eager-merges", primary.checkpoint.merges_eagerly,
+                            "Keep tables at few runs under heavy scattered writes, which writes more to each disk"),
            add_duration_option(command, "--retention", primary.checkpoint.retention,
                                "Time before an unreferenced object is deleted; exceeds every node's snapshot timeout"),
            add_duration_option(command, "--cache-absence-timeout", membership.absence_timeout,

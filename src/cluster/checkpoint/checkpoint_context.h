@@ -35,6 +35,10 @@ struct CheckpointOptions {
   size_t backlog_limit_bytes = 256 * kMiB;
   // Bounds the memory of the compactions' steps, from their first read to the checkpoint that installs them.
   size_t merge_budget_pack_count = 8;
+  // Overdue merges do not wait for get_eager_merge_bytes(). Under heavy scattered writes, scans then read fewer runs.
+  // It is off because it doubles the bytes that each follower writes to its disk, which delays all reads. Turn it on
+  // for scans from a disk with spare bandwidth. See journal/compaction.md.
+  bool merges_eagerly = false;
 
   [[nodiscard]] size_t get_merge_budget_bytes() const { return merge_budget_pack_count * pack_bytes; }
   // Merges that could wait start while compactions read less than this per interval, or per second if that is more.

@@ -88,7 +88,8 @@ void MergeBacklog::start_base_merges() {
   Compactor::PendingBytes pending = compactor_.estimate_pending_bytes();
   for (const Candidate& candidate : candidates) {
     if (pending.next_steps >= kPendingBudgetFactor * options_.get_merge_budget_bytes()) break;
-    if (candidate.can_wait && static_cast<double>(pending.all_steps) >= rate_budget_bytes_) {
+    if (candidate.can_wait && !options_.merges_eagerly &&
+        static_cast<double>(pending.all_steps) >= rate_budget_bytes_) {
       record_rare_branch("merge waits while compactions are busy");
       break;
     }
