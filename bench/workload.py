@@ -111,6 +111,7 @@ def describe_requests(report: Metrics) -> Metrics:
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(follower["reads_disk_total"], report["seconds"]),
         "slow_second_causes": count_slow_seconds(report),
+        "checkpoints_per_s": divide(follower["adoptions_total"], report["seconds"]),
         "merge_backlog_bytes": primary.get("merge_backlog_bytes"),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
         "store_written_per_log_byte": divide(primary["store_bytes_written_total"], log_bytes),

@@ -1,21 +1,24 @@
-"""The rate of writes that a primary sustains, and the bytes that they cost."""
+"""The rate of writes that a primary sustains, the bytes that they cost, and their effect on reads and other tenants."""
 
 from bench.scenario import Phases, Scenario
-from bench.settings import LOG_NODE_COUNT, MIB, Metrics, Options
+from bench.scenarios.shop import NO_WRITES
+from bench.settings import LOG_NODE_COUNT, MIB, Metrics, Options, add_option
 from bench.summary import format_metrics
-from bench.systems import Fstore, System
+from bench.systems import Fstore, System, require_fstore
 from bench.usage import compute_usage, sample_usage
-from bench.workload import measure_workload
+from bench.workload import describe_checks, describe_requests, measure_workload, run_generator
 
 INTERVAL_COUNT = 6
 AMPLIFICATIONS = ["store_written_per_log_byte", "device_written_per_log_byte"]
+FINAL_FIGURES = ["writes_per_s", "device_reads_per_read", "checkpoints_per_s", *AMPLIFICATIONS]
+# Of the writes of the shop workload, with 2,000 merchants.
+TOP_MERCHANT_SHARE = 0.12
 
 
-def measure_write_rate(system: System) -> Phases:
-    """The rate is sustained if that of the last third equals the offered one, and the backlog has stopped growing."""
+def measure_intervals(system: System, options: Options) -> Metrics:
+    """The figures that start with `final_` are those of the last third."""
     settings = system.settings
     intervals: list[Metrics] = []
-
     primary_samples = [sample_usage(system.primary.popen.pid)] if isinstance(system, Fstore) else []
 
     def record_interval(metrics: Metrics) -> None:
@@ -26,19 +29,45 @@ def measure_write_rate(system: System) -> Phases:
         intervals.append(metrics)
         print(format_metrics(f"{system.name} {metrics['second']} s", metrics), flush=True)
 
-    metrics = measure_workload(system, {"report-interval": max(settings.seconds // INTERVAL_COUNT, 1)}, record_interval)
+    options = options | {"report-interval": max(settings.seconds // INTERVAL_COUNT, 1)}
+    metrics = measure_workload(system, options, record_interval)
     last_third = intervals[-max(len(intervals) // 3, 1) :]
-    for name in ["writes_per_s", *AMPLIFICATIONS]:
+    for name in FINAL_FIGURES:
         values = [interval[name] for interval in last_third if interval.get(name) is not None]
         metrics[f"final_{name}"] = sum(values) / len(values) if values else None
     backlogs = [interval["merge_backlog_bytes"] for interval in intervals if interval.get("merge_backlog_bytes")]
     metrics["backlog_mib_by_interval"] = "/".join(str(size // MIB) for size in backlogs) or None
-    yield "writes", metrics | {"offered_per_s": int(dict(settings.bench_option)["write-rate"]), "intervals": intervals}
+    offered_per_s = int((dict(settings.bench_option) | options)["write-rate"])
+    return metrics | {"offered_per_s": offered_per_s, "intervals": intervals}
+
+
+def measure_write_rate(system: System) -> Phases:
+    """The rate is sustained if that of the last third equals the offered one, and the backlog has stopped growing."""
+    yield "writes", measure_intervals(system, {})
+
+
+def measure_reads_during_writes(system: System) -> Phases:
+    for phase, options in {"before": NO_WRITES, "during": {}, "after": NO_WRITES}.items():
+        yield phase, measure_intervals(system, options)
+
+
+def measure_sale(system: System) -> Phases:
+    """One merchant's writes step up after the warm-up."""
+    options: Options = {"burst-write-factor": system.settings.sale_factor * TOP_MERCHANT_SHARE, "burst-delay": 0}
+    report = run_generator(require_fstore(system), options)
+    sale = report["burst_writes"]
+    metrics = {
+        "sale_writes_per_s": sale["answered_per_second"],
+        "sale_write_p99_ms": sale["p99_ms"],
+        "failed_sale_writes": sale["failed"],
+        "sale_outcomes": sale["outcomes"],
+    }
+    yield "sale", metrics | describe_requests(report) | describe_checks(report)
 
 
 FIGURES = [
     *("offered_per_s", "writes_per_s", "final_writes_per_s", "failed_writes", "write_p99_ms", "p99_ms"),
-    *(f"final_{name}" for name in AMPLIFICATIONS),
+    *(f"final_{name}" for name in ("checkpoints_per_s", *AMPLIFICATIONS)),
     "backlog_mib_by_interval",
 ]
 DEFAULTS: Options = {
@@ -52,18 +81,62 @@ DEFAULTS: Options = {
     "durable_peers": True,
     "primary_option": [("threads", 4)],
 }
-CLIENTS = [("write-connections", 64), ("read-rate", 1000), ("sessions", 16)]
-SCATTERED_WRITES = [("write-rate", 50_000), ("write-pattern", "scattered"), ("schema-change-rate", 0)]
+CLIENTS: Options = {"write-connections": 64, "read-rate": 1000, "sessions": 16}
+SCATTERED_WRITES: Options = {"write-rate": 50_000, "write-pattern": "scattered", "schema-change-rate": 0}
+
+
+def create_scattered_defaults(bench_options: Options, **defaults: object) -> Options:
+    bench_option = list((CLIENTS | SCATTERED_WRITES | bench_options).items())
+    return DEFAULTS | {"data_mib": 15_260, "merchants": 8, "bench_option": bench_option} | defaults
+
+
+def create_scattered_scenario(purpose: str, bench_options: Options, **defaults: object) -> Scenario:
+    return Scenario(purpose, measure_write_rate, FIGURES, create_scattered_defaults(bench_options, **defaults))
+
 
 SHOP = Scenario(
     "the sustained rate of shop writes with a primary on 8 CPUs, beside Kvrocks",
     measure_write_rate,
     FIGURES,
-    DEFAULTS | {"data_mib": 2048, "bench_option": [*CLIENTS, ("write-rate", 150_000)]},
+    DEFAULTS | {"data_mib": 2048, "bench_option": list((CLIENTS | {"write-rate": 150_000}).items())},
 )
-SCATTERED = Scenario(
+SCATTERED = create_scattered_scenario(
     "the same for writes that are scattered over 64 tables of 250 MB on average",
-    measure_write_rate,
-    FIGURES,
-    DEFAULTS | {"data_mib": 15_260, "merchants": 8, "bench_option": [*CLIENTS, *SCATTERED_WRITES]},
+    {},
+)
+SMALL_ROWS = create_scattered_scenario(
+    "the same for rows of 30 bytes, in 64 tables of a million rows on average",
+    {"min-value-size": 30, "max-value-size": 30},
+    value_format="random",
+    data_mib=2048,
+    disk_mib=16_384,
+)
+INCOMPRESSIBLE = create_scattered_scenario("the same for incompressible rows", {}, value_format="random")
+LARGE_TABLES = create_scattered_scenario(
+    "the same for 8 tables of 8 GB on average, with padded rows",
+    {},
+    systems=["fstore"],
+    value_format="padded",
+    merchants=1,
+    data_mib=61_040,
+    disk_mib=16_384,
+)
+CONDITIONS = create_scattered_scenario(
+    "the same with a fifth of the writes as ROW.CAS on cold rows", {"cas-percent": 20}, systems=["fstore"]
+)
+READS = Scenario(
+    "40,000 reads/s from SSD before, during and after 50,000 scattered writes/s, for --seconds each",
+    measure_reads_during_writes,
+    ["reads_per_s", "worst_second_p99_ms", "failed_reads", "final_device_reads_per_read", *FIGURES],
+    create_scattered_defaults({"read-rate": 40_000, "sessions": 250}, systems=["fstore"]),
+)
+SALE = Scenario(
+    "the writes of the busiest merchant step up 50-fold, beside those of the others",
+    measure_sale,
+    [
+        *("sale_writes_per_s", "sale_write_p99_ms", "failed_sale_writes"),
+        *("writes_per_s", "write_p99_ms", "failed_writes", "p99_ms"),
+    ],
+    DEFAULTS | {"systems": ["fstore"], "seconds": 60, "data_mib": 2048, "bench_option": list(CLIENTS.items())},
+    lambda parser: add_option(parser, "--sale-factor", 50, "the merchant's writes, relative to its usual ones"),
 )

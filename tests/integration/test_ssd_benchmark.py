@@ -67,6 +67,11 @@ def test_steady_scenario_reports_every_interval(cluster, pytestconfig):
     assert run["disk_bytes_per_live_byte"] > 0
 
 
+def test_sale_scenario_reports_the_merchant_apart(cluster, pytestconfig):
+    [run] = run_benchmark(cluster, pytestconfig, "sale-writes").values()
+    assert run["sale_writes_per_s"] > run["writes_per_s"] > 0
+
+
 def test_restart_scenario_reports_every_second_from_the_start(cluster, pytestconfig):
     [run] = run_benchmark(cluster, pytestconfig, "restart").values()
     assert len(run["p99_ms_by_second"]) == len(run["failed_reads_by_second"]) == 2
