@@ -15,7 +15,7 @@ FINAL_FIGURES = ["writes_per_s", "device_reads_per_read", "checkpoints_per_s", *
 TOP_MERCHANT_SHARE = 0.12
 
 
-def measure_intervals(system: System, options: Options) -> Metrics:
+def measure_intervals(system: System, options: Options, seconds: int) -> Metrics:
     """The figures that start with `final_` are those of the last third."""
     settings = system.settings
     intervals: list[Metrics] = []
@@ -29,7 +29,7 @@ def measure_intervals(system: System, options: Options) -> Metrics:
         intervals.append(metrics)
         print(format_metrics(f"{system.name} {metrics['second']} s", metrics), flush=True)
 
-    options = options | {"report-interval": max(settings.seconds // INTERVAL_COUNT, 1)}
+    options = options | {"duration": f"{seconds}s", "report-interval": max(seconds // INTERVAL_COUNT, 1)}
     metrics = measure_workload(system, options, record_interval)
     last_third = intervals[-max(len(intervals) // 3, 1) :]
     for name in FINAL_FIGURES:
@@ -43,12 +43,14 @@ def measure_intervals(system: System, options: Options) -> Metrics:
 
 def measure_write_rate(system: System) -> Phases:
     """The rate is sustained if that of the last third equals the offered one, and the backlog has stopped growing."""
-    yield "writes", measure_intervals(system, {})
+    yield "writes", measure_intervals(system, {}, system.settings.seconds)
 
 
 def measure_reads_during_writes(system: System) -> Phases:
-    for phase, options in {"before": NO_WRITES, "during": {}, "after": NO_WRITES}.items():
-        yield phase, measure_intervals(system, options)
+    seconds = system.settings.seconds
+    yield "before", measure_intervals(system, NO_WRITES, max(seconds // 3, 2))
+    yield "during", measure_intervals(system, {}, seconds)
+    yield "after", measure_intervals(system, NO_WRITES, max(seconds // 3, 2))
 
 
 def measure_sale(system: System) -> Phases:
@@ -125,7 +127,7 @@ CONDITIONS = create_scattered_scenario(
     "the same with a fifth of the writes as ROW.CAS on cold rows", {"cas-percent": 20}, systems=["fstore"]
 )
 READS = Scenario(
-    "40,000 reads/s from SSD before, during and after 50,000 scattered writes/s, for --seconds each",
+    "40,000 reads/s from SSD before, during and after --seconds of 50,000 scattered writes/s",
     measure_reads_during_writes,
     ["reads_per_s", "worst_second_p99_ms", "failed_reads", "final_device_reads_per_read", *FIGURES],
     create_scattered_defaults({"read-rate": 40_000, "sessions": 250}, systems=["fstore"]),
