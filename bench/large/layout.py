@@ -23,7 +23,7 @@ class Sizes:
     followers: int = 8
     log_nodes: int = 3
     cache_nodes: int = 110
-    disk_mib: int = 19_000  # Of each storage machine, follower and cache node.
+    disk_mib: int = 20_000  # Of each storage machine, follower and cache node.
     volume_mib: int = 1000
     memory_mib: int = 20_480  # Of each follower, the primary and the standby.
     read_rate: int = 40_000

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from http.client import HTTPConnection
 
 from bench.fleet.machine import is_listening
@@ -16,7 +17,7 @@ from .layout import MASTER_MACHINE, Layout
 
 # Offsets of Layout.get_port(). The next port is that of gRPC.
 GATEWAY_OFFSET, SERVER_OFFSET = 0, 2
-FILER_OFFSET = -4  # On the master's machine.
+FILER_OFFSET, FILER_VOLUME_OFFSET = -4, -2  # On the master's machine.
 
 
 def get_address(layout: Layout, offset: int) -> str:
@@ -30,6 +31,14 @@ def create_bucket(layout: Layout) -> bool:
     with closing(HTTPConnection(*address)) as connection:
         connection.request("POST", f"/buckets/{BUCKET}/")
         return connection.getresponse().status in (201, 409)
+
+
+def create_volumes(layout: Layout, data_center: str, count: int) -> bool:
+    """Volumes that the master creates on demand come late, so writes go to other machines and exceed the size limit."""
+    address = layout.get_host(MASTER_MACHINE), layout.get_port(MASTER_MACHINE, SERVER_OFFSET)
+    with closing(HTTPConnection(*address)) as connection:
+        connection.request("GET", f"/vol/grow?collection={BUCKET}&dataCenter={data_center}&count={count}")
+        return connection.getresponse().status == 200
 
 
 def run_seaweedfs(layout: Layout) -> None:
@@ -66,11 +75,16 @@ def run_seaweedfs(layout: Layout) -> None:
             options = {"master": master, "defaultStoreDir": directory, "localSocket": directory / "filer.sock"}
             start_server("filer", FILER_OFFSET, options)
             wait_until(lambda: create_bucket(layout), "the bucket is created")
+            # The filer's own log needs volumes outside the bucket's collection.
+            start_server("volume", FILER_VOLUME_OFFSET, {"master": master, "dir": directory, "max": 7})
         elif layout.index in layout.machines["storage"]:
             # A gateway prefers the volumes of its own data center, so an import does not cross the network.
             zone = {"dataCenter": f"machine-{layout.index}"}
-            options = {"master": master, "dir": directory, "max": sizes.disk_mib // sizes.volume_mib}
-            start_server("volume", SERVER_OFFSET, options | zone)
+            volume_count, is_new = sizes.disk_mib // sizes.volume_mib, not any(directory.glob("*.dat"))
+            start_server("volume", SERVER_OFFSET, {"master": master, "dir": directory, "max": volume_count} | zone)
+            if is_new:
+                create = partial(create_volumes, layout, zone["dataCenter"], volume_count)
+                wait_until(create, "the volumes are created", WAIT_TIMEOUT_S)
         # The gateway takes its one user from the AWS credentials of build_environment().
         options = {"filer": get_address(layout, FILER_OFFSET), "port.iceberg": 0}
         start_server("s3", GATEWAY_OFFSET, options | zone | {"localSocket": directory / "s3.sock"})
