@@ -101,7 +101,13 @@ def set_log_members(machine: Machine) -> None:
     addresses = [machine.get_node_address(NodeName("log", index)) for index in range(machine.arguments.log_nodes)]
     for address in [machine.primary_address, *addresses]:
         machine.wait_for_listener(address)
-    machine.run_command("log", "--store", machine.store_url, "--nodes", ",".join(addresses))
+    while True:  # The command times out if the primary's check of the store is slow.
+        try:
+            return machine.run_command("log", "--store", machine.store_url, "--nodes", ",".join(addresses))
+        except MeasurementError:
+            if machine.get_time() > 0:
+                raise
+            machine.sleep_until(machine.get_time() + 1)
 
 
 def run_node(machine: Machine, name: NodeName) -> None:
