@@ -16,7 +16,7 @@ Writes resumed 2.0 to 2.7 s after a kill, because a refused connection was treat
 
 ## Design
 
-`RoleMachine` has 13 states and one table. Its events are a tick, and the success or failure of the current state's step. Each event comes with an
+`RoleMachine` has 12 states and one table. Its events are a tick, and the success or failure of the current state's step. Each event comes with an
 observation of plain values, so the unit tests need no executor.
 
 - **Health** is a stall that the primary measures on its own work. The candidate repeats that work and then finds the end of the log. One comparison decides.
@@ -75,3 +75,16 @@ The goal was less code than in 0.4.0. It was missed. These are lines of sources 
 
 Sealing has moved from `takeover` to the log, and `fstore repair` adds 740 lines. The machine and its observation cost about 400 lines that the direct calls of 0.4.0 did not need.
 Dividing `RoleDriver` into three classes added 135 more, mostly declarations. Reaching the old size would mean deleting rules that prevent outages, which was not tried.
+
+A second attempt looked for special cases and duplicates, and removed 21 of 1,757 lines (`wc -l` of `node`, `node_options`, `role_machine`, `role_driver`, `candidate`, `write_gate` and
+`takeover_trial`): a stopping primary is now simply suspended, `PROMOTE` is a coroutine instead of a queue of promises, and one function posts a task to another executor. What remains:
+
+| Way to fewer lines | Estimated saving | Why not |
+| --- | --- | --- |
+| The role as one coroutine, without observations and a table | 300 | The policy would do I/O again, and could be tested only in a cluster. |
+| `Candidate` inside `RoleDriver` | 55 | Only declarations go, and one class has two jobs. |
+| One level of reachability in vetoes | 35 | An isolated former primary would take its role back. |
+| No check of the catalog before a claim | 25 | A node without a catalog would displace one that has it in memory. |
+| No reported end of the log in a switchover | 25 | A stopping primary would wait for listings. |
+
+Even all five together would not reach 1,286.

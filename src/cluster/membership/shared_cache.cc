@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "runtime/base/coverage.h"
+#include "runtime/base/posted_task.h"
 
 namespace fstore {
 namespace {
@@ -16,8 +17,6 @@ constexpr Duration kRateTimeConstant = 5s;
 constexpr Duration kHandoverStallTime = 3s;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-Task<> forward_result(Task<Status> task, Promise<Status> promise) { promise.set_value(co_await task); }
 
 }  // namespace
 
@@ -126,7 +125,8 @@ void SharedCache::replace_catalog(std::vector<PackUsage> packs) {
 
 Future<Status> SharedCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
                                             TimePoint peer_deadline) {
-  return start_warm_task(live_packs_.add_checkpoints(base_checkpoint_id, std::move(changes), peer_deadline));
+  return post_task(warm_, warm_tasks_,
+                   live_packs_.add_checkpoints(base_checkpoint_id, std::move(changes), peer_deadline));
 }
 
 void SharedCache::finish_adoption() {
@@ -137,7 +137,7 @@ void SharedCache::set_attached_packs(std::vector<PackUsage> packs) {
   warm_.post([this, packs = std::move(packs)]() mutable { live_packs_.set_attached_packs(std::move(packs)); });
 }
 
-Future<Status> SharedCache::hand_over_packs() { return start_warm_task(wait_for_handover()); }
+Future<Status> SharedCache::hand_over_packs() { return post_task(warm_, warm_tasks_, wait_for_handover()); }
 
 Task<Status> SharedCache::wait_for_handover() {
   is_stopping_ = true;
@@ -154,14 +154,6 @@ Task<Status> SharedCache::wait_for_handover() {
     deadline = get_current_time() + kHandoverStallTime;
   }
   co_return Status();
-}
-
-Future<Status> SharedCache::start_warm_task(Task<Status> task) {
-  const Promise<Status> promise;
-  warm_.post([this, promise, task = std::move(task)]() mutable {
-    warm_tasks_.spawn(forward_result(std::move(task), promise));
-  });
-  return promise.get_future();
 }
 
 }  // namespace fstore

@@ -58,7 +58,6 @@ class SharedCache final : public CacheTiers {
   Task<> measure_fill_rate();
   Task<Status> wait_for_handover();
   // Starts `task` on the warm executor.
-  Future<Status> start_warm_task(Task<Status> task);
 
   Executor& control_;
   Executor& warm_;

@@ -8,6 +8,7 @@
 #include "cluster/store_log/tail_messages.h"
 #include "cluster/store_log/tail_recovery.h"
 #include "engine/adoption/import_stager.h"
+#include "runtime/base/posted_task.h"
 
 namespace fstore {
 namespace {
@@ -201,26 +202,12 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
   return future;
 }
 
-Future<Status> Node::promote() {
-  if (!options_.is_promotable()) {
-    return make_ready_future<Status>(
-        make_error(ErrorCode::kInvalidArgument, "this follower was started without --promotable"));
-  }
-  const Promise<Status> promise;
-  environment_.control.post([this, promise] { roles_.promote(promise); });
-  return promise.get_future();
-}
+Future<Status> Node::promote() { return post_task(environment_.control, control_tasks_, roles_.promote()); }
 
 Future<ChallengeResponse> Node::answer_challenge(Challenge challenge) {
-  const Promise<ChallengeResponse> promise;
-  environment_.control.post([this, challenge, promise] { control_tasks_.spawn(run_challenge(challenge, promise)); });
-  return promise.get_future();
-}
-
-Task<> Node::run_challenge(Challenge challenge, Promise<ChallengeResponse> promise) {
   // An object in a prefix without a root would make the first primary refuse that prefix.
-  if (roots_.get_newest_root() == nullptr) co_return promise.set_value({});
-  promise.set_value(co_await responder_.answer_challenge(challenge));
+  if (roots_.get_newest_root() == nullptr) return make_ready_future(ChallengeResponse());
+  return post_task(environment_.control, control_tasks_, responder_.answer_challenge(challenge));
 }
 
 Future<PurgeReply> Node::submit_purge_request(PurgeRequest request) {
@@ -237,11 +224,7 @@ Future<PurgeReply> Node::submit_purge_request(PurgeRequest request) {
   return promise.get_future();
 }
 
-Future<Status> Node::drain() {
-  const Promise<Status> promise;
-  environment_.control.post([this, promise] { control_tasks_.spawn(roles_.drain(promise)); });
-  return promise.get_future();
-}
+Future<Status> Node::drain() { return post_task(environment_.control, control_tasks_, roles_.drain()); }
 
 void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
   control_tasks_.spawn(dispatch_channel(std::move(channel)));

@@ -58,7 +58,6 @@ class Node final : public NodeApi {
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const override;
 
  private:
-  Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
   // Passes the channel to the component that its first message is for.
   Task<> dispatch_channel(std::unique_ptr<Channel> channel);
   Task<> record_verified_primaries();

@@ -7,6 +7,7 @@
 
 #include "cluster/checkpoint/full_store_collector.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore {
 namespace {
@@ -69,20 +70,15 @@ Task<> RoleDriver::run() {
       components_.publisher->announce_suspended_writes(is_draining_);
     }
     write_gate_.release_held_writes();
-    if (promotions_.empty()) continue;
-    answer_promotions(make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
-                                 to_milliseconds(kPromotionTimeout)),
-                      get_current_time());
   }
 }
 
 RoleObservation RoleDriver::make_observation() const {
-  RoleObservation result{get_current_time(), is_draining_, !promotions_.empty()};
+  RoleObservation result{get_current_time(), is_draining_, get_current_time() < promotion_deadline_};
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (!root) return result;
   result.term = root->term;
-  const Term checkpoint_term = root->checkpoint_terms.empty() ? 1 : root->checkpoint_terms.back();
-  result.failed_term_count = root->term - std::min(root->term, checkpoint_term);
+  result.failed_term_count = root->term - std::min(root->term, get_checkpoint_term(*root));
   if (const auto snapshot = options_.is_promotable() ? replica_.engine.get_snapshot() : nullptr) {
     result.can_fail_over = !candidate_.get_store_violation();
     result.log_sequence = snapshot->get_end_sequence();
@@ -172,7 +168,6 @@ void RoleDriver::enter_state(RoleState previous, const Status& step_status) {
       }
       return start_step(wait_until_deposed());
     case kSuspended:
-    case kStopping:
       spdlog::info("suspending writes: {}", is_draining_ ? "this node is stopping" : "a follower is being promoted");
       [[fallthrough]];
     case kStopped:
@@ -308,20 +303,28 @@ void RoleDriver::submit_purge_request(PurgeRequest request, Promise<PurgeReply> 
                              components_.primary ? "the store is full" : "this node is not the primary"));
 }
 
-void RoleDriver::promote(Promise<Status> reply) {
-  if (components_.primary) return reply.set_value({});
-  promotions_.push_back({get_current_time() + kPromotionTimeout, std::move(reply)});
-}
-
-void RoleDriver::answer_promotions(const Status& status, TimePoint max_deadline) {
-  for (; !promotions_.empty() && promotions_.front().deadline <= max_deadline; promotions_.pop_front()) {
-    promotions_.front().reply.set_value(status);
+Task<Status> RoleDriver::promote() {
+  if (components_.primary) co_return Status();
+  if (!options_.is_promotable()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "this follower was started without --promotable");
   }
+  promotion_deadline_ = get_current_time() + kPromotionTimeout;
+  const uint64_t generation = promotion_answered_.get_generation();
+  co_await promotion_answered_.wait(promotion_deadline_);
+  if (promotion_answered_.get_generation() != generation) co_return promotion_status_;
+  co_return make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
+                       to_milliseconds(kPromotionTimeout));
 }
 
-Task<> RoleDriver::drain(Promise<Status> reply) {
+void RoleDriver::answer_promotions(Status status) {
+  promotion_deadline_ = kDistantPast;
+  promotion_status_ = std::move(status);
+  promotion_answered_.notify_all();
+}
+
+Task<Status> RoleDriver::drain() {
   is_draining_ = true;
-  if (!components_.primary) co_return reply.set_value({});
+  if (!components_.primary) co_return Status();
   while ((components_.primary && machine_.get_state() != kStopped) || write_gate_.has_held_writes()) {
     co_await sleep_for(kSwitchoverTickInterval);
   }
@@ -334,7 +337,7 @@ Task<> RoleDriver::drain(Promise<Status> reply) {
     }
   }
   co_await write_gate_.wait_for_redirection();
-  reply.set_value({});
+  co_return Status();
 }
 
 }  // namespace fstore

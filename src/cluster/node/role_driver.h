@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <random>
 
 #include "cluster/node/candidate.h"
@@ -28,17 +27,12 @@ class RoleDriver {
   // See NodeApi and Node::drain().
   void submit_write(ClientWrite write);
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) const;
-  void promote(Promise<Status> reply);
-  Task<> drain(Promise<Status> reply);
+  Task<Status> promote();
+  Task<Status> drain();
   // Null unless the node is the primary or is claiming a term.
   [[nodiscard]] LogPublisher* get_publisher() const { return components_.publisher.get(); }
 
  private:
-  struct Promotion {
-    TimePoint deadline;
-    Promise<Status> reply;
-  };
-
   [[nodiscard]] RoleObservation make_observation() const;
   [[nodiscard]] std::optional<StalledWork> find_primary_stall() const;
   void enter_state(RoleState previous, const Status& step_status);
@@ -56,7 +50,7 @@ class RoleDriver {
   [[nodiscard]] Reachability get_reachability() const;
   Task<> follow_if_start_fails();
   Task<> veto_takeovers(bool has_predecessor);
-  void answer_promotions(const Status& status, TimePoint max_deadline = kNoDeadline);
+  void answer_promotions(Status status);
 
   const NodeOptions& options_;
   const NodeEnvironment& environment_;
@@ -73,7 +67,9 @@ class RoleDriver {
   std::atomic<bool> is_primary_ = false;
   std::atomic<TimePoint> client_contact_time_ = kDistantPast;
   bool is_draining_ = false;
-  std::deque<Promotion> promotions_;
+  TimePoint promotion_deadline_ = kDistantPast;  // Of the last unanswered promote().
+  Status promotion_status_;
+  Signal promotion_answered_;
   WriteGate write_gate_;
   std::optional<Leadership> leadership_;  // The result of claim_term(), for the next state.
   std::optional<Future<Status>> step_;

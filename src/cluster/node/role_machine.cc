@@ -45,14 +45,14 @@ std::span<const RoleMachine::Transition> RoleMachine::list_transitions() {
   // clang-format off
   static constexpr auto kTransitions = std::to_array<Transition>({
       // Source     Event           Guard                           Target       Action
-      {kStarting,   kStepSucceeded, nullptr,                        kPreparing,  &Self::begin_attempt_at_start},
+      {kStarting,   kStepSucceeded, nullptr,                        kPreparing,  &Self::begin_proven_attempt},
       {kStarting,   kStepFailed,    nullptr,                        kFollowing},
 
       {kFollowing,  kTick,          &Self::has_takeover_reason,     kPreparing,  &Self::begin_attempt},
       {kFollowing,  kTick,          &Self::is_primary_stalled,      kComparing,  &Self::clear_trials},
       {kComparing,  kTick,          &Self::has_takeover_reason,     kPreparing,  &Self::begin_attempt},
       {kComparing,  kTick,          &Self::has_stall_ended,         kFollowing},
-      {kComparing,  kStepSucceeded, &Self::outperforms_primary,     kPreparing,  &Self::begin_attempt_after_trials},
+      {kComparing,  kStepSucceeded, &Self::outperforms_primary,     kPreparing,  &Self::begin_proven_attempt},
       {kComparing,  kStepSucceeded, nullptr,                        kComparing,  &Self::record_passed_trial},
       {kComparing,  kStepFailed,    nullptr,                        kComparing,  &Self::clear_trials},
 
@@ -70,14 +70,11 @@ std::span<const RoleMachine::Transition> RoleMachine::list_transitions() {
       {kClaiming,   kStepFailed,    &Self::has_term_changed,        kFollowing,  &Self::record_lost_term},
       {kClaiming,   kStepFailed,    nullptr,                        kBackingOff},
 
-      {kLeading,    kTick,          &Self::is_draining,             kStopping},
-      {kLeading,    kTick,          &Self::is_suspension_requested, kSuspended},
+      {kLeading,    kTick,          &Self::should_suspend_writes,   kSuspended},
       {kLeading,    kStepSucceeded, nullptr,                        kResigning},
-      {kSuspended,  kTick,          &Self::is_draining,             kStopping},
-      {kSuspended,  kTick,          &Self::has_suspension_expired,  kLeading},
+      {kSuspended,  kTick,          &Self::should_resume_writes,    kLeading},
+      {kSuspended,  kTick,          &Self::has_offer_expired,       kStopped},
       {kSuspended,  kStepSucceeded, nullptr,                        kResigning},
-      {kStopping,   kTick,          &Self::has_offer_expired,       kStopped},
-      {kStopping,   kStepSucceeded, nullptr,                        kResigning},
       {kStopped,    kStepSucceeded, nullptr,                        kResigning},
       {kResigning,  kStepSucceeded, nullptr,                        kFollowing,  &Self::record_lost_term},
   });
@@ -109,7 +106,7 @@ void RoleMachine::record_observation(const RoleObservation& observation) {
   }
   if (state_ == kStarting) initial_term_ = observation.term;
   if (state_ == kFollowing && observation.contact_time > entry_time_) lost_term_count_ = 0;
-  if (observation.has_unanswered_writes) unanswered_write_time_ = now;
+  if (observation.has_unanswered_writes || !observation.is_draining) busy_time_ = now;
   observed_ = observation;
 }
 
@@ -182,8 +179,8 @@ bool RoleMachine::is_suspension_requested() const {
 }
 
 bool RoleMachine::has_offer_expired() const {
-  if (observed_.has_unanswered_writes) return false;
-  const Duration offer_age = observed_.now - std::max(entry_time_, unanswered_write_time_);
+  if (!observed_.is_draining || observed_.has_unanswered_writes) return false;
+  const Duration offer_age = observed_.now - std::max(entry_time_, busy_time_);
   if (is_suspension_requested()) return offer_age >= kMaxStepTimeout;
   return !observed_.has_followers || offer_age >= kReplyTimeout;
 }
@@ -193,13 +190,8 @@ void RoleMachine::begin_attempt() {
   attempt_term_ = observed_.term;
 }
 
-void RoleMachine::begin_attempt_at_start() {
-  proven_reason_ = kVacancy;
-  begin_attempt();
-}
-
-void RoleMachine::begin_attempt_after_trials() {
-  proven_reason_ = kStall;
+void RoleMachine::begin_proven_attempt() {
+  proven_reason_ = state_ == kStarting ? kVacancy : kStall;
   begin_attempt();
 }
 

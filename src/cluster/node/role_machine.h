@@ -25,10 +25,9 @@ enum class RoleState : uint8_t {
   kRequesting,  // Waits until the primary has suspended its writes and answered those in flight.
   kClaiming,    // Runs take_over().
   kBackingOff,  // None. It delays the attempt after a failed preparation.
-  // The step of the next four waits until another node has taken over.
+  // The step of the next three waits until another node has taken over.
   kLeading,
-  kSuspended,  // A candidate has asked for a switchover.
-  kStopping,   // The node is draining, and offers its role to the followers.
+  kSuspended,  // A candidate has asked for a switchover, or the node is draining and offers its role to the followers.
   kStopped,    // No follower has accepted that offer in time.
   kResigning,  // Finds out which of the writes in flight have committed.
 };
@@ -130,15 +129,14 @@ class RoleMachine {
   [[nodiscard]] bool is_takeover_due() const;
   [[nodiscard]] bool has_request_timed_out() const;
   [[nodiscard]] bool has_backoff_ended() const;
-  [[nodiscard]] bool is_draining() const { return observed_.is_draining; }
   [[nodiscard]] bool is_suspension_requested() const;
-  [[nodiscard]] bool has_suspension_expired() const { return !is_suspension_requested(); }
+  [[nodiscard]] bool should_suspend_writes() const { return observed_.is_draining || is_suspension_requested(); }
+  [[nodiscard]] bool should_resume_writes() const { return !should_suspend_writes(); }
   [[nodiscard]] bool has_offer_expired() const;
 
   // Actions.
   void begin_attempt();
-  void begin_attempt_at_start();
-  void begin_attempt_after_trials();
+  void begin_proven_attempt();
   void record_passed_trial();
   void clear_trials() { first_passed_trial_time_.reset(); }
   void set_step_timeout();
@@ -151,7 +149,7 @@ class RoleMachine {
   RoleObservation observed_;
   Term initial_term_ = 0;
   TimePoint progress_time_;  // When the term or the log last advanced, or this node could not have noticed that.
-  TimePoint unanswered_write_time_ = kDistantPast;
+  TimePoint busy_time_ = kDistantPast;  // When the node last had unanswered writes, or was not draining.
   uint64_t lost_term_count_ = 0;
   std::optional<TimePoint> first_passed_trial_time_;  // When the first of consecutive ones ended.
 

@@ -30,7 +30,7 @@ bool WriteGate::is_primary_changing() const {
   if (state == kLeading && components_.publisher->get_switchover_request_time() != kDistantPast) {
     return replica_.freshness.has_reported_successor(components_.own_term, kDistantPast);
   }
-  if (!components_.follower) return state == kSuspended || state == kStopping || state == kResigning;
+  if (!components_.follower) return state == kSuspended || state == kResigning;
   // The old primary may learn of a planned claim, and close the stream, before this node gets the store's reply.
   if (state == kClaiming && machine_.is_takeover_planned()) return true;
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();

@@ -53,12 +53,9 @@ Task<Result<StoredRoot>> store_claim(const Replica& replica, Log& log, StoredRoo
     Result<StoredRoot> claimed = co_await replica.roots.replace_root(current, std::move(*claim), should_abandon_claim);
     if (claimed) co_return claimed;
     record_rare_branch("candidate lost the root update");
-    if (replica.roots.get_newest_root()->term != previous_term) co_return claimed;
-    Result<StoredRoot> stored = co_await replica.roots.read_root();
-    FSTORE_CO_RETURN_IF_ERROR(stored);
-    if (stored->root.term != previous_term || should_abandon_claim()) co_return claimed;
+    current = replica.roots.get_last_stored_root();  // The failed update has read it.
+    if (replica.roots.get_newest_root()->term != previous_term || should_abandon_claim()) co_return claimed;
     record_rare_branch("claim repeated after an update in the same term");
-    current = std::move(*stored);
   }
 }
 

@@ -169,9 +169,9 @@ TEST_F(RoleMachineTest, SuspensionEndsUnlessItIsRenewed) {
 TEST_F(RoleMachineTest, DrainingPrimaryAnswersItsWritesOffersItsRoleAndNeverTakesItBack) {
   become_primary();
   observation_.is_draining = observation_.has_followers = observation_.has_unanswered_writes = true;
-  EXPECT_EQ(run_for(5s), kStopping);
+  EXPECT_EQ(run_for(5s), kSuspended);
   observation_.has_unanswered_writes = false;
-  EXPECT_EQ(run_for(300ms), kStopping);
+  EXPECT_EQ(run_for(300ms), kSuspended);
   EXPECT_EQ(run_for(100ms), kStopped);
   ++observation_.term;
   EXPECT_EQ(send_event(kStepSucceeded), kResigning);
