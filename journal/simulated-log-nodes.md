@@ -56,3 +56,21 @@ never restored the backup. `check_takeover` now checks the root before it refuse
 For the leases, giving the collector the node's applied log would have helped only on the primary. A candidate that is cut off from it, and `fstore history --keep`, would have had to read the
 log nodes without sealing them. Waiting for the store costs these commands up to a segment's delay, and gives both modes the same rule, by which the simulation now judges a lease.
 The opposite case needed the applied log: an abort that only the log nodes had freed no space until the lease's duration had passed.
+
+## Bugs of other systems
+
+| Reported bug | Fault in the simulation | Mutation that brings it back |
+| --- | --- | --- |
+| BookKeeper 2614: a lost fencing request lets the old writer commit | Partitions, and a deposed primary that keeps some members | `quorum-seal` |
+| BookKeeper 2612: a wiped node answers "absent" | Empty and old disks | `quorum-unknown`, `quorum-old-disk` |
+| BookKeeper 4462: writes to a fenced and deleted ledger | Earlier requests that arrive again | `quorum-tombstone` |
+| BookKeeper 1067: one silent node blocks recovery | A takeover while a log node hangs | `quorum-silent-member` |
+| Neon 9434: a log is created implicitly | A repeated create, after a restart | `quorum-create-names-process` |
+| Restate 2689 and 5054: trimmed records look lost | A late update of the root | `quorum-trimmed-batches` |
+| AutoMQ 682: a failover trims the wrong log | A deposed primary, and a duplicate of the bucket | `quorum-later-generation`, `quorum-duplicate` |
+| SlateDB RFC 26: a stalled writer recreates a collected name | A seal that lands after its slot was collected | `root-reread-after-sealing`, `permanent-seals` |
+| NATS: an acknowledgment before the sync | Power loss with torn writes | `quorum-sync` |
+
+## Compactions in flight
+
+Random faults rarely met an unfinished compaction: in 800 seeds, three takeovers did, and no full store. With faults that follow a merge step, about 25 takeovers and 11 full stores do. No seed failed.

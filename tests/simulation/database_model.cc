@@ -237,6 +237,14 @@ bool DatabaseModel::is_table_written(TableId table, Position after, Position thr
   return first != positions.end() && *first <= through;
 }
 
+bool DatabaseModel::changes_tables(Position position, std::string_view prefix) const {
+  return std::ranges::any_of(effects_.at(position), [&](const Mutation& mutation) {
+    return mutation.type != Type::kChangeLease &&
+           (mutation.table.starts_with(prefix) ||
+            (mutation.type == Type::kRenameTable && mutation.value.starts_with(prefix)));
+  });
+}
+
 std::string_view DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position,
                                                      std::vector<int64_t>* incremented_values) const {
   // The transaction's own changes. Its new tables get ids that the log never uses.

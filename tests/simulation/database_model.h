@@ -52,6 +52,8 @@ class DatabaseModel {
   [[nodiscard]] std::vector<std::pair<std::string_view, TableId>> list_tables(Position position) const;
   [[nodiscard]] Rows list_rows(TableId table, Position position) const;
   [[nodiscard]] bool is_table_written(TableId table, Position after, Position through) const;
+  // True if the record at `position` changes a table whose name starts with `prefix`, before or after that record.
+  [[nodiscard]] bool changes_tables(Position position, std::string_view prefix) const;
   // Null before the lease begins and after it ends.
   [[nodiscard]] const LeaseVersion* find_lease(LeaseId lease, Position position) const;
   [[nodiscard]] std::vector<LeaseVersion> list_leases(Position position) const;

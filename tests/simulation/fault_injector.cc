@@ -93,6 +93,7 @@ void FaultInjector::start_faults() {
   is_active_ = true;
   for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) tasks_.spawn(start_node_late(index));
   if (!faults_.empty()) tasks_.spawn(run_schedule());
+  tasks_.spawn(interrupt_compactions());
 }
 
 void FaultInjector::stop_faults() {
@@ -140,6 +141,18 @@ Task<> FaultInjector::run_schedule() {
   while (true) {
     co_await sleep_for(random_.draw_duration(max_gap / 20, max_gap));
     tasks_.spawn((this->*random_.draw_element(faults_))(draw_node()));
+  }
+}
+
+Task<> FaultInjector::interrupt_compactions() {
+  while (true) {
+    co_await merge_stepped_.wait();
+    co_await sleep_for(random_.draw_duration(1ms, 200ms));
+    const std::optional<size_t> index = cluster_.find_primary_index();
+    if (!index || random_.draw_chance(0.7)) continue;
+    const Fault fault = random_.draw_value({&FaultInjector::crash_node, &FaultInjector::pause_node,
+                                            &FaultInjector::promote_nodes, &FaultInjector::limit_store_capacity});
+    co_await (this->*fault)(*index);
   }
 }
 

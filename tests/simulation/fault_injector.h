@@ -20,6 +20,8 @@ class FaultInjector {
   void stop_faults();
   // A scripted fault, for after stop_faults().
   Task<> write_after_late_seal();
+  // The next checkpoint leaves a compaction unfinished.
+  void observe_merge_step() { merge_stepped_.notify_all(); }
   StoreFaults& get_store_faults() { return store_faults_; }
   std::deque<DatabaseCopy>& get_copies() { return copies_; }
   // Does nothing if the node is running. Ends another database's node that has its address.
@@ -41,6 +43,7 @@ class FaultInjector {
   using Fault = Task<> (FaultInjector::*)(size_t node_index);
 
   Task<> run_schedule();
+  Task<> interrupt_compactions();
   Task<> start_node_late(size_t index);
   Task<> drain_node(size_t index);
   Task<> pause_node(size_t index);
@@ -92,6 +95,7 @@ class FaultInjector {
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;
+  Signal merge_stepped_;
   std::deque<DatabaseCopy> copies_;
   TaskGroup tasks_;
 };

@@ -1,6 +1,7 @@
 #include "simulation/simulation.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container_hash/hash.hpp>
 
 #include "runtime/base/coverage.h"
@@ -24,9 +25,19 @@ constexpr Duration kDegradedTimeout = 600s;
 constexpr uint64_t kMaxStepCount = 5'000'000;
 constexpr size_t kMaxTakeoversPerNode = 2;
 constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
+constexpr std::array kBranchesDuringCompactions = {"merge forced by a purge",
+                                                   "pack held for an export",
+                                                   "pack held for the history",
+
+                                                   "takeover from a primary that has exited",
+                                                   "takeover from a silent primary",
+                                                   "takeover on request",
+                                                   "writes refused because the store is full",
+                                                   "garbage collected on a full store"};
 
 bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0; }
 bool has_history(const ClusterOptions& options) { return options.seed % 3 == 0; }
+bool has_feed(const ClusterOptions& options) { return options.seed % 7 < 3; }
 bool has_backups(const ClusterOptions& options) { return options.seed % 5 == 0; }
 
 ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
@@ -129,6 +140,15 @@ class Simulation {
   void observe_branch(std::string_view name) {
     if (name == "garbage collected on a full store") store_.get_history().observe_full_store();
     if (name == "lease released without a log record") store_.allow_lease_release();
+    // The checkpoint that is being built has a step that leaves its compaction unfinished.
+    if (name == "merge in several steps") {
+      unfinished_merge_checkpoint_id_ = store_.get_root().checkpoint.id + 1;
+      faults_.observe_merge_step();
+    }
+    if (unfinished_merge_checkpoint_id_ >= store_.get_root().checkpoint.id &&
+        std::ranges::count(kBranchesDuringCompactions, name) > 0) {
+      record_rare_branch(fmt::format("{} during a compaction", name));
+    }
   }
 
   void log_options() const {
@@ -157,6 +177,7 @@ class Simulation {
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
     if (has_history(options_)) workload_.start_history_clients();
+    if (has_feed(options_)) workload_.start_feed_consumers();
     if (has_backups(options_)) backups_.start();
     TaskGroup upgrade;
     upgrade.spawn(raise_format(random_.draw_duration(10ms, 10s), random_.draw_duration(1ms, 50ms)));
@@ -169,7 +190,11 @@ class Simulation {
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
     if (random_.draw_chance(0.1)) co_await faults_.write_after_late_seal();
     backups_.stop();
+    TaskGroup consumers;
+    Future<Status> feed = consumers.spawn(workload_.finish_feed_consumers(
+        std::max(get_current_time(), faults_.get_store_faults().get_completion_time()) + kRecoveryTimeout));
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+    FSTORE_CO_RETURN_IF_ERROR(co_await feed);
     if (has_backups(options_)) FSTORE_CO_RETURN_IF_ERROR(co_await backups_.run_final_purge());
     if (log_faults_) co_return co_await check_log_nodes();
     if (!random_.draw_chance(0.15)) co_return Status();
@@ -432,6 +457,7 @@ class Simulation {
   }
 
   bool has_routers_;
+  std::optional<uint64_t> unfinished_merge_checkpoint_id_;
   Random random_;
   ClusterOptions options_;
   Verdict verdict_;

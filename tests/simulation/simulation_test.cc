@@ -47,6 +47,9 @@ constexpr std::array kExpectedBranches = {
     "disk suspended",
     "downloader did not pass a pack on",
     "empty slot below the log floor",
+    "feed cursor expired",
+    "feed read before the newest checkpoint",
+    "feed tail restarted",
     "gap in the replication stream",
     "garbage collected on a full store",
     "history replayed across a seal",
@@ -70,7 +73,9 @@ constexpr std::array kExpectedBranches = {
     "pack copied from a peer",
     "pack displaced from the disk",
     "pack held for an export",
+    "pack held for an export during a compaction",
     "pack held for the history",
+    "pack held for the history during a compaction",
     "pack rewritten for a purge",
     "page compressed",
     "page read from a peer",
@@ -101,6 +106,7 @@ constexpr std::array kExpectedBranches = {
     "takeover from a primary that has exited",
     "takeover from a silent primary",
     "takeover from a stalled primary",
+    "takeover on request during a compaction",
     "checkpoint adopted while a segment is applied",
     "segment applied in slices",
     "transaction validated in slices",
@@ -109,6 +115,7 @@ constexpr std::array kExpectedBranches = {
     "write waits for a merge",
     "write waits for its share of the overlay",
     "writes refused because the store is full",
+    "writes refused because the store is full during a compaction",
 };
 
 TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {
@@ -163,7 +170,7 @@ TEST(SimulationTest, SeedsWithLogNodesPassAndReachTheirRareBranches) {
         "generation of two members opened", "generation replaced without a pause", "log disk damaged",
         "log node exits after a failed write", "log node trimmed", "store commit after the loss of two log nodes",
         "switch repeated after another update of the root", "tail of a generation stored",
-        "takeover while a log node hangs"}) {
+        "takeover while a log node hangs", "feed waits for the batches of log nodes to reach the store"}) {
     EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
   }
 }

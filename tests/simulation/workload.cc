@@ -40,6 +40,30 @@ void Workload::start_history_clients() {
     clients_.spawn(run_restores(cluster_, *this, generator_, store_, random_.draw_seed()));
 }
 
+void Workload::start_feed_consumers() {
+  for (int count = 0; count < 2; ++count) {
+    consumer_tasks_.spawn(consumers_.emplace_back(*this, store_, random_.draw_seed()).run());
+  }
+}
+
+Task<Status> Workload::finish_feed_consumers(TimePoint deadline) {
+  const Position position = store_.get_model().get_position();
+  for (FeedConsumer& consumer : consumers_) consumer.finish_reading();
+  for (const FeedConsumer& consumer : consumers_) {
+    while (consumer.get_cursor() < position && get_current_time() < deadline) co_await sleep_for(100ms);
+    if (consumer.get_cursor() >= position) continue;
+    co_return make_error(ErrorCode::kUnavailable, "a consumer stays at position {}, expected {}", consumer.get_cursor(),
+                         position);
+  }
+  consumer_tasks_.cancel_all();
+  co_return Status();
+}
+
+std::shared_ptr<ClientConnection> Workload::open_unrecorded_connection() {
+  if (routers_ && random_.draw_chance(0.75)) return random_.draw_element(routers_->get_routers()).connect_client();
+  return cluster_.get_node(choose_node(/*prefers_primary=*/false)).connect_client();
+}
+
 ConnectionHistory& Workload::open_connection(size_t node_index) {
   SimulatedNode& node = cluster_.get_node(node_index);
   return history_.emplace_back(node_index, node.get_start_count(), node.get_start_time(), node.connect_client());

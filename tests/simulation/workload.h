@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/cluster.h"
+#include "simulation/feed_consumer.h"
 #include "simulation/request_generator.h"
 #include "simulation/router_fleet.h"
 #include "simulation/store_auditor.h"
@@ -18,9 +19,15 @@ class Workload {
   void start_clients();
   void start_hot_row_client();
   void start_history_clients();
+  // These continue after stop_clients().
+  void start_feed_consumers();
   void stop_clients();
+  // Stops the consumers, and fails unless they have reached the end of the log by `deadline`.
+  Task<Status> finish_feed_consumers(TimePoint deadline);
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);
+  // Connects to any router or node, without a history.
+  std::shared_ptr<ClientConnection> open_unrecorded_connection();
   // Creates a table on the newest primary, with one attempt.
   Task<Status> commit_write(TimePoint deadline);
   History& get_history() { return history_; }
@@ -38,6 +45,8 @@ class Workload {
   RequestGenerator generator_;
   std::optional<RouterFleet> routers_;
   History history_;
+  std::deque<FeedConsumer> consumers_;
+  TaskGroup consumer_tasks_;
   TaskGroup clients_;
 };
 
