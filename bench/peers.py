@@ -95,7 +95,8 @@ class Valkey(ReplicatedPeer):
         port = self.cluster.reserve_ports()
         arguments = [
             *(find_program("valkey-server"), "--bind", LOOPBACK, "--port", port, "--dbfilename", f"{role}.rdb"),
-            *("--save", "", "--appendonly", "no", "--repl-diskless-sync-delay", 0),
+            *("--save", "", "--repl-diskless-sync-delay", 0, "--appenddirname", role, "--appendfsync", "always"),
+            *("--appendonly", "yes" if self.settings.durable_peers else "no"),
             *("--client-output-buffer-limit", "replica 0 0 0", *options),
         ]
         return Server(self.start_process(role, arguments, cpus, cwd=self.files_directory), port).wait_for_listener()

@@ -28,6 +28,7 @@ from bench.scenarios import (
     shop,
     slow_follower,
     soak,
+    strings,
     write_rate,
 )
 from bench.settings import Settings, add_common_options, complete_settings
@@ -42,6 +43,7 @@ SCENARIOS = {
     "contended-row": peak.CONTENDED_ROW,
     "applications": applications.APPLICATIONS,
     "commit": commit.COMMIT,
+    "strings": strings.STRINGS,
     "bill": commit.BILL,
     "log-faults": commit.LOG_FAULTS,
     "store-outage": commit.STORE_OUTAGE,

@@ -96,7 +96,7 @@ def add_common_options(parser: argparse.ArgumentParser) -> None:
     add("--pinned", False, "give each follower one reader thread per CPU, pinned to it")
     add("--log-nodes", 0, "log nodes on which writes commit; a binary of 0.4.0 runs without them")
     add("--round-trip-us", 0, "round-trip time that proxies add between servers; clients connect directly")
-    add("--durable-peers", False, "give PostgreSQL fsync and a synchronous standby, and Kvrocks its write-ahead log")
+    add("--durable-peers", False, "give PostgreSQL fsync and a synchronous standby, and Kvrocks and Valkey a log")
     add("--users", False, "make clients and nodes log in")
     add("--history", True, "keep the default history; without it, the retention is also cut to 10 s")
     add("--latency-profile", "s3", "of the page store")

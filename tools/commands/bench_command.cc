@@ -21,10 +21,10 @@ namespace {
 
 constexpr uint32_t kMaxCount = 10'000'000;
 constexpr double kMaxRate = 1e8;
-const std::map<std::string, bench::Peer> kPeers = {{"valkey", bench::Peer::kValkey},
-                                                   {"kvrocks", bench::Peer::kKvrocks},
-                                                   {"postgresql", bench::Peer::kPostgresql},
-                                                   {"etcd", bench::Peer::kEtcd}};
+const std::map<std::string, bench::Peer> kPeers = {
+    {"valkey", bench::Peer::kValkey},         {"kvrocks", bench::Peer::kKvrocks},
+    {"postgresql", bench::Peer::kPostgresql}, {"etcd", bench::Peer::kEtcd},
+    {"strings", bench::Peer::kStrings},       {"strings-waitaof", bench::Peer::kStringsWithWaitAof}};
 
 // One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
 // some CPUs, half of them are left to the servers.

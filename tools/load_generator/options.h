@@ -13,7 +13,7 @@
 
 namespace fstore::bench {
 
-enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kPostgresql, kEtcd };
+enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kPostgresql, kEtcd, kStrings, kStringsWithWaitAof };
 enum class ValueFormat : uint8_t { kRandom, kJson, kPadded };
 
 // The defaults are the shop workload. tools/commands/bench_command.cc describes each field.

@@ -50,6 +50,8 @@ class FstoreProtocol final : public Protocol {
 
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset) {
   if (options.peer == Peer::kValkey || options.peer == Peer::kKvrocks) return create_valkey_protocol(options, dataset);
+  if (options.peer == Peer::kStrings || options.peer == Peer::kStringsWithWaitAof)
+    return create_string_protocol(options, dataset);
   if (options.peer == Peer::kPostgresql) return create_postgresql_protocol(options, dataset);
   if (options.peer == Peer::kEtcd) return create_etcd_protocol(dataset);
   return std::make_unique<FstoreProtocol>(options, dataset);

@@ -52,6 +52,7 @@ class Protocol {
 // positions.
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset);
 std::unique_ptr<Protocol> create_valkey_protocol(const Options& options, const Dataset& dataset);
+std::unique_ptr<Protocol> create_string_protocol(const Options& options, const Dataset& dataset);
 std::unique_ptr<Protocol> create_postgresql_protocol(const Options& options, const Dataset& dataset);
 std::unique_ptr<Protocol> create_etcd_protocol(const Dataset& dataset);
 

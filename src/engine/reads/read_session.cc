@@ -53,6 +53,11 @@ const Snapshot* ReadSession::find_snapshot(const ReadRequest& request, TimePoint
   return check_snapshot(request, snapshot, now) ? nullptr : snapshot;
 }
 
+TimePoint ReadSession::get_proof_time() const {
+  const Snapshot* snapshot = select_snapshot();
+  return snapshot != nullptr ? get_freshness(*snapshot).acknowledged.time : kDistantPast;
+}
+
 bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& snapshot) {
   // The thread may have been paused since the first check, and only MAXSTALE can stop holding.
   if (request.options.max_staleness && check_snapshot(request, &snapshot, service_.executor.get_time())) return false;

@@ -31,6 +31,9 @@ class ReadSession {
   // Serves `read` if it needs no wait, no page fetch and at most one more slice.
   std::optional<ReadOutcome> try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now);
 
+  // Needs an open ReadSection. A read with LATEST that has arrived after this time has to wait.
+  [[nodiscard]] TimePoint get_proof_time() const;
+
   // Waits for whatever the read needs.
   Task<ReadOutcome> complete_read(PendingRead& read, MemoryOwner owner);
   // Limits the WAIT of the current read to its default, and that of all later reads if `is_permanent`.

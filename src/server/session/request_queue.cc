@@ -30,7 +30,7 @@ void RequestQueue::discard_requests() {
   deferred_bytes_ = 0;
 }
 
-RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, size_t max_count) {
+RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, size_t max_count, TimePoint proof_time) {
   while (batch.get_request_count() < max_count) {
     const std::string_view bytes = input_.get_bytes();
     if (bytes.empty() || is_malformed_) return ParseStop::kIncomplete;
@@ -55,7 +55,7 @@ RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, size_t
     }
     Request& request = batch.add_request(arguments, arrival_time);
     request.byte_count = parsed.byte_count;
-    if (!request.is_valid_get()) break;
+    if (!request.is_valid_get() || (request.read.options.is_latest && arrival_time > proof_time)) break;
     if (bytes.front() != '*') break;  // The arguments of an inline request are in the parser.
   }
   return ParseStop::kBatchEnd;

@@ -45,7 +45,8 @@ class RequestQueue {
   }
 
   // Moves consecutive gets and at most one other request from the input to `batch`.
-  ParseStop parse_requests(RequestBatch& batch, size_t max_count = kMaxBatchSize);
+  // The batch also ends with a LATEST get that has arrived after `proof_time`.
+  ParseStop parse_requests(RequestBatch& batch, size_t max_count, TimePoint proof_time);
   // The next request, which stays in the queue. Nothing if it is incomplete, large or not in the array format.
   [[nodiscard]] std::optional<Request> peek_request(std::vector<std::string_view>& arguments) const;
   // The command name (`index` 0) or the next argument (1) of the first unparsed request, which may be incomplete. Empty

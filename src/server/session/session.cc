@@ -252,7 +252,10 @@ Session::Blocker Session::execute_requests(Turn& turn) {
 ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_count) {
   const size_t begin_index = batch.get_request_count();
   const size_t input_bytes = requests_.get_byte_count();
-  const ParseStop stop = requests_.parse_requests(batch, max_count);
+  // The gets behind one that waits for a proof stay in the input, which costs far less than deferring them.
+  const bool is_prefetch = requests_.has_deferred_requests();
+  const ParseStop stop = requests_.parse_requests(
+      batch, max_count, is_prefetch ? kNoDeadline : executor_.get_reader().get_session().get_proof_time());
   const size_t end_index = batch.get_request_count();
   for (size_t index = begin_index; index < end_index; ++index) executor_.resolve_table(batch.get_request(index));
   if (!turn.flow && end_index > begin_index && worker_.reads.turns.is_contended()) {
@@ -471,6 +474,13 @@ void Session::prefetch_reads(Turn& turn) {
     if (!try_prefetch_read(*entry, {}, turn)) return;
   }
   SessionReader& reader = executor_.get_reader();
+  // If the first read needs only a proof, the later ones probably need no pages either.
+  if (const DeferredRequest& first = deferred.front();
+      first.request.is_valid_get() && first.request.read.options.is_latest &&
+      first.request.read.arrival_time > reader.get_session().get_proof_time() && first.read &&
+      !first.read->pending.has_missing_pages()) {
+    return;
+  }
   RequestBatch& batch = worker_.batch;
   while (deferred.back().is_examined && !changes_session(deferred.back().request) &&
          deferred.size() <= kMaxPrefetchCount &&
