@@ -19,7 +19,6 @@ NON_INTEGERS = ["", "x", "007", "-0", "+1", " 1", "1.5", 2**63]
 PATTERN_PARTS = ["*", "*", "?", "user", "us", ":", "a", "r", "1", "[a-c]", "[^u]", "[2-1]", "\\*", "\\[", "[", "\\"]
 # The deadlines of a run are at least this far apart, so that no reply depends on when a command executes.
 DEADLINE_INTERVAL_S = 1000
-HAS_EXPIRY = False
 
 
 class CommandGenerator:
@@ -76,7 +75,7 @@ class CommandGenerator:
 
     def generate_keyed_command(self):
         key = self.choose(*KEYS)
-        if HAS_EXPIRY and self.random.random() < 0.5:
+        if self.random.random() < 0.5:
             return self.generate_expiry_command(key)
         pairs = [argument for key in self.generate_keys() for argument in (key, self.generate_value())]
         command = self.choose(

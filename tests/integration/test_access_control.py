@@ -46,9 +46,11 @@ WRITES = [
 ]
 STRING_COMMANDS = [
     *([name] for name in ("DBSIZE", "FLUSHDB")),
-    *([name, 0] for name in ("GET", "MGET", "EXISTS", "STRLEN", "TYPE", "SCAN", "KEYS")),
-    *([name, "key"] for name in ("GETDEL", "DEL", "UNLINK", "INCR", "DECR")),
+    *([name, 0] for name in ("GET", "MGET", "EXISTS", "STRLEN", "TYPE", "SCAN", "KEYS", "TTL", "PTTL")),
+    *([name, "key"] for name in ("GETDEL", "DEL", "UNLINK", "INCR", "DECR", "GETEX", "PERSIST")),
     *([name, "key", 1] for name in ("SET", "SETNX", "GETSET", "MSET", "INCRBY", "DECRBY")),
+    *([name, "key", 1] for name in ("EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT")),
+    *([name, "key", 1, "value"] for name in ("SETEX", "PSETEX")),
     ["STRING.CALL", 1, 0, "GET", "key"],
     ["STRING.CALL", 1, 0, "SET", "key", 1],
 ]

@@ -59,6 +59,21 @@ def test_keys_are_the_rows_of_a_table_that_the_first_write_creates(server):
     assert client.call("GET", "k") == b"1"
 
 
+def test_times_to_live_count_down_on_every_node_without_writes(cluster):
+    writer = cluster.start_primary().connect()
+    clients = [writer, cluster.start_follower().connect(), start_router(cluster).connect()]
+    assert writer.call("SET", "lasting", 1, "EX", 1000) == "OK"
+    for client in clients:
+        wait_until(lambda client=client: 0 < client.call("PTTL", "lasting") < 999_500, "PTTL counts down")
+        assert 800 < client.call("TTL", "lasting") <= 999
+    assert writer.call_transaction(["SET", "brief", 1], ["PEXPIRE", "brief", 50], ["INCR", "brief"]) == ["OK", 1, 2]
+    wait_until(lambda: clients[1].call("GET", "brief") is None, "the key expires")
+    for client in clients:
+        commands = [["TTL", "brief"], ["DBSIZE"], ["SCAN", 0], ["EXISTS", "brief"]]
+        assert client.call_pipelined(commands) == [-2, 1, [b"0", [b"lasting"]], 0]
+    assert writer.call_pipelined([["INCR", "brief"], ["TTL", "brief"]]) == [1, -1]
+
+
 def test_unsupported_commands_fail_and_abort_their_transaction(server):
     client = server.connect()
     for command in (["EVAL", "return 1", 0], ["HSET", "k", "f", "v"], ["WATCH", "k"], ["SET", bytes(5000), "v"]):

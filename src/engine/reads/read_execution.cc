@@ -19,11 +19,13 @@ constexpr size_t kMaxPostponedPageCount = 384;
 constexpr size_t kMaxProbedRowCount = 4096;
 constexpr ValueLookup kMissingRow;
 
-int64_t measure_row(ReadRequest::RowResult result, const ValueLookup& lookup, uint64_t log_time_ms) {
+int64_t measure_row(ReadRequest::RowResult result, const ValueLookup& lookup, uint64_t time_ms) {
   using enum ReadRequest::RowResult;
   if (!lookup.value) return result == kTimeToLive ? -2 : 0;
   if (result != kTimeToLive) return result == kLength ? std::ssize(*lookup.value) : 1;
-  return lookup.deadline_ms == kNoDeadlineMs ? -1 : static_cast<int64_t>(lookup.deadline_ms - log_time_ms);
+  return lookup.deadline_ms == kNoDeadlineMs
+             ? -1
+             : static_cast<int64_t>(lookup.deadline_ms - std::min(lookup.deadline_ms, time_ms));
 }
 
 }  // namespace
@@ -146,7 +148,7 @@ ReadExecution::Progress ReadExecution::visit_value(const ValueLookup& lookup, El
   const std::string_view bytes = value.value_or("");
   min_deadline_ms_ = std::min(min_deadline_ms_, lookup.deadline_ms);
   if (request_->row_result != ReadRequest::RowResult::kValue) {
-    number_ += measure_row(request_->row_result, lookup, snapshot_.log_time_ms);
+    number_ += measure_row(request_->row_result, lookup, std::max(snapshot_.log_time_ms, request_->clock_ms));
     ++element_count_;
     return Progress::kFinished;
   }

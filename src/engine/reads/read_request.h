@@ -59,6 +59,8 @@ struct ReadRequest {
   std::string_view pattern;
   uint64_t cursor = 0;
   ScanCursors* cursors = nullptr;
+  // RowResult::kTimeToLive counts from this Unix time if that is after the log time, which stands still without writes.
+  uint64_t clock_ms = 0;
   // kListTables lists only the names that start with one of these, which are sorted and disjoint.
   std::span<const std::string> visible_prefixes;
 

@@ -58,6 +58,7 @@ Status parse_scan(Arguments arguments, ReadRequest& request) {
 ReadRequest::RowResult get_row_result(StringCommand command) {
   using enum ReadRequest::RowResult;
   if (command == StringCommand::kGet || command == StringCommand::kMultiGet) return kValue;
+  if (command == StringCommand::kSecondsToLive || command == StringCommand::kMillisecondsToLive) return kTimeToLive;
   return command == StringCommand::kLength ? kLength : kCount;
 }
 

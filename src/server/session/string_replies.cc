@@ -10,11 +10,12 @@ using Effect = RowReport::Effect;
 
 void write_number(StringReplyType type, int64_t number, ReplyWriter writer) {
   if (type == kType) return writer.write_status(number != 0 ? "string" : "none");
-  writer.write_signed_integer(number);
+  writer.write_signed_integer(type == kSecondsToLive && number >= 0 ? (number + 500) / 1000 : number);
 }
 
 // What the row adds to the number of a reply.
 int64_t get_number(StringReplyType type, const RowReport& report) {
+  if (type == kSecondsToLive || type == kMillisecondsToLive) return report.existed ? report.old_time_to_live_ms : -2;
   if (type == kLength) return static_cast<int64_t>(report.old_value_bytes);
   return (type == kAppliedCount ? report.effect == Effect::kApplied : report.existed) ? 1 : 0;
 }
@@ -37,6 +38,10 @@ StringReplyType get_read_reply_type(StringCommand command) {
       return kLength;
     case StringCommand::kType:
       return kType;
+    case StringCommand::kSecondsToLive:
+      return kSecondsToLive;
+    case StringCommand::kMillisecondsToLive:
+      return kMillisecondsToLive;
     default:
       return kExistingCount;
   }

@@ -22,6 +22,8 @@ enum class StringReplyType : uint8_t {
   kExistingCount,
   kLength,
   kType,
+  kSecondsToLive,
+  kMillisecondsToLive,
 };
 
 // For a command that only reads the rows that it names.

@@ -128,6 +128,7 @@ Status TransactionBuilder::add_string_command(const Command& command, Arguments 
                                         rows.empty() ? "" : rows[index],
                                         write->has_values ? rows[index + 1] : write->value.value_or(prototype.value)));
     mutations_.back().update = prototype.update;
+    mutations_.back().expiry = prototype.expiry;
     mutations_.back().is_table_optional = true;
     memory_bytes_ += kStringMutationBytes;
   }
