@@ -33,6 +33,7 @@ PAGES = {
     "docs/log-nodes.md": [START_CLUSTER],
     "docs/monitoring.md": [START_CLUSTER],
     "docs/recipes.md": ["FSTORE_CREATE_HISTORY=24h " + START_CLUSTER],
+    "docs/redis-libraries.md": [],
     "docs/router.md": [],
     "docs/security.md": [],
     "docs/tutorial.md": [],

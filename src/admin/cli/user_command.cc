@@ -109,9 +109,9 @@ void add_user_command(CLI::App& app, int& exit_code) {
   };
   CLI::App& set =
       *add_action("set", "Add or change a user; prompts for the password, or reads standard input", set_user);
-  set.add_option(
-         "--rights", arguments->rights,
-         fmt::format("Replace the user's rights: read=PREFIX*, write=PREFIX*, {}", fmt::join(kRightNames, ", ")))
+  set.add_option("--rights", arguments->rights,
+                 fmt::format("Replace the user's rights: read=PREFIX*, write=PREFIX*, strings=NAME, {}",
+                             fmt::join(kRightNames, ", ")))
       ->type_name("RIGHT,...")
       ->delimiter(',')
       ->allow_extra_args(false);

@@ -1,0 +1,48 @@
+# Redis's string commands
+
+## Problem
+
+Nine Redis libraries were tried against 0.4.0, and all failed. Seven need only strings and expiry. Those commands differ from fstore's in four ways: replies have no position,
+writes return old state, a false condition does not fail a transaction, and the table depends on the connection.
+
+## Reads
+
+`LATEST` was the first plan, and is not linearizable. It includes every acknowledged write, but a follower can serve a write from the store before the primary has acknowledged it. A later
+`LATEST` read on another node may then miss it. String reads therefore also wait at the first-read barrier, which covers everything that any node could have served. Both use the same probe.
+
+`TTL` could have run on the primary, which has the log's clock. It would then fail on followers and cost a commit. It runs as a read instead: the position decides whether the key exists, and only the
+number counts down by the node's clock, because log time stands still without writes.
+
+## Writes
+
+Translating `INCR` or `SET NX` into a read and a `ROW.CAS` would cost a commit per attempt, and retries on a hot key. The sequencer has one general update instead: conditions, an action and a report. It
+sees uncommitted rows, so pipelined increments share commits. Reads inside `MULTI` are updates without an action. A transaction that changes nothing appends no record, and waits for the term's confirmation like a failed one.
+
+The size of an old value is unknown until validation. The first version only limited a session to 16 such values in flight, which allows 256 MiB per connection that nothing accounts for. The sequencer now reserves
+client memory, overlay and log capacity for the bytes that it has found, and validates again.
+
+The first write creates the table during validation. Putting a conditional `TABLE.CREATE` before each write would have made every `SET` a schema change, with its locks and its tenant limit.
+
+## The router
+
+| Option | Result |
+| --- | --- |
+| Send `SELECT` on each stream, as with `CLIENT TERM` | Every hedge, retry and reuse of a stream has to restore it, and the reply still has no position. |
+| Translate into `ROW.*` in the router | The router does not know a user's table, and the logic would exist twice. |
+| `STRING.CALL database wait command...`, which replies `[position, table, reply]` | Chosen. It has no state, and the position and the table keep a pool's `ROW.GET` from going backward after a `SET`. |
+
+`SELECT`, `SCAN`, `KEYS` and `DBSIZE` are refused inside `MULTI`. None of the tested libraries sends them there, and the last three would need scans on the sequencer.
+
+## CPU time
+
+`bench/run.py strings --systems fstore --data-mib 32 --follower-cpus 1` on four CPUs of a busy machine, in single runs of 4 to 8 s. The figures are microseconds of the primary and the follower per operation.
+At 10,000 operations a second they are mostly wake-ups and polling.
+
+| Load | String command | fstore's command |
+| --- | --- | --- |
+| 10,000 writes/s | `SET` 82 | `ROW.PUT` 83 |
+| 10,000 reads/s | `GET` 81 to 90 | `ROW.GET LATEST` 89 to 97; `ROW.GET` 43 |
+| Pipelines of 16, saturated | `GET` 6.0 to 7.5, then 4.2 | `ROW.GET LATEST` 2.4 |
+
+The last row was the worst gap. While the first get waited for its proof, the other 15 were copied and prefetched, although their rows were in memory. They now stay in the input unless the first one
+misses a page, and run as one batch after the proof.
