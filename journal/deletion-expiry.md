@@ -42,3 +42,16 @@ If both clocks are ahead, or the store's clock steps back, the lifetime is longe
 
 `tests/faults/test_deletion_expiry.py` replaces an expected failure that rolled back within a second of the DELETE. No expiry covers that, so the
 test now waits the 10 s that the manual asks for. It covers the page store, signed and unsigned, and MinIO. Amazon S3 and SeaweedFS were not run.
+
+## The remaining 10 s
+
+A second look found no way to close the window, and the expected failure for an immediate rollback is back. These options were only reasoned about, not built:
+
+| Option | Verdict |
+| --- | --- |
+| Delay a clean exit until every DELETE is answered or has expired | It does not help after a kill, so the manual's wait stays. It would add up to 5 s to each stop during an outage. |
+| A shorter lifetime | Both times are truncated to seconds, so requests would expire in transit, and a window remains. |
+| Delete by version id | It needs a versioned bucket, where it would destroy the versions that a rollback restores. |
+| Let the first primary check all packs | The DELETE can arrive after the check, and at 4 TB the listing delays each start. |
+
+The restoring tool is not fstore, and the request has left the process. Only the store can refuse it, and it has no condition that tells the restored object from the deleted one.

@@ -23,3 +23,15 @@ never a wrong `DIVERGED`. The segment states the gap's length, so the check that
   ranges overlap. A term with W writes covers W microseconds. If the clock is not ahead of the log, the gap is random, and the probability is about W / 2^32.
 - A duplicate with the same name, whose original keeps running, is safe until the original's term has had as many writes as it was microseconds old at the duplicate's start,
   or the original begins a term within W microseconds of that start.
+
+## An independent test
+
+A model that had not written the gaps tried every command that takes a position, a router that runs through a rollback, and rollbacks with log nodes.
+
+- `LOG.WAIT` ignored the gaps, and reported the position of a lost write as stored. It now gets `DIVERGED`.
+- After a rollback, the log nodes keep the generations of the removed terms. A later repair of the root chose the one with the highest term, printed `loss: none`, brought back a
+  removed write and lost an acknowledged one. It now considers only terms that the stored log has reached, and within the term of the root's backup only that primary's nonces.
+- Reads through the router were right.
+
+**Format 4.** The same gap was tried in a database of format 4. A follower of 0.4.0 exited at the first write after a restart, because it cannot read a segment with a gap. The only skip
+that it accepts is a copy's, which [was tried before](bug-duplicate-passes-for-original.md). Running beside 0.4.0 is the one purpose of format 4, so this stays open until `fstore upgrade`, with an expected failure.

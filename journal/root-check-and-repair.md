@@ -28,3 +28,16 @@ catalog, so that no node starts from the old root once the new manifest hides th
 **Not changed.** A late root update of the current term still ends the running nodes. The primary could write its root back, but an S3 tool that rolls the prefix back, root first, looks the same.
 
 **Limit.** A PUT of the marker that is applied after a later refused backup makes the marker wrong until the next attempt. A loss also needs an ignored condition and an unreadable manifest.
+
+## A second attempt at the triple fault
+
+A late root update, refused backups and a lost newest manifest left no evidence, because the collector had deleted the log. The first attempt had only considered evidence that needs a PUT.
+
+| Option | Result |
+| --- | --- |
+| No deletions while backups are refused, unless the store is full | A wrong bucket policy would stop all collection and every purge, and a store that reports its quota with another status would never recover. |
+| Keep the last segment | Built first, and the expected failure passed. But a segment proves only those that were no longer in flight, so a write just before the cut could still be lost. |
+| **Keep the newest checkpoint's segments, at most 33** | Chosen. Either the node replays them all, or the last one proves the hole. I expected a purge's own checkpoints to move that range, but it waited for ever, so a purge now releases them. |
+
+**Still open.** A full store needs that space, so nothing is kept there. The expected failure now deletes those segments itself. If the lost checkpoint had released packs,
+their rows are unreadable after the start, as for any lost pack.

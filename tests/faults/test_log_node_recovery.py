@@ -1,12 +1,13 @@
 """Accepted losses, repairs, rollbacks and spares, on any store. Proxies keep the last writes out of the store."""
 
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
 from harness.client import WAIT, Client, get_error_code
-from harness.repair import damage_object, repair_database
-from harness.transfer import read_objects, replace_objects
+from harness.repair import damage_object, list_root_backups, repair_database
+from harness.security import SecureCluster
+from harness.transfer import read_objects, replace_objects, run_command
 from harness.waiting import wait_until
 
 
@@ -162,3 +163,22 @@ def test_store_that_was_rolled_back_into_an_erased_generation_starts_once_the_lo
     put_row(successor, "later")
     assert list_keys(successor) == ["later", "stored"]
     successor.connect().expect_error("DIVERGED", "TABLE.LIST", "AFTER", lost_position)
+
+
+def test_repair_changes_nothing_without_the_right_to_seal(cluster):
+    cluster.uses_log_nodes = False
+    with closing(SecureCluster(cluster)) as secure:
+        primary = secure.start_primary()
+        path, key_path = secure.certificate
+        server_options = {"users_file": secure.users_path, "tls_cert": path, "tls_key": key_path}
+        secure.set_rights("shop1", "monitor")
+        secure.set_rights("shop2", "monitor replicate")
+        cluster.enable_log_nodes(server_options, **secure.get_client_options("admin"))
+        wait_until(lambda: list_root_backups(cluster), "the root has a backup")
+        primary.kill()
+        damage_object(cluster, "root")
+        root = cluster.store.get_object("root")
+        result = run_command(cluster, "repair", apply=True, **secure.get_client_options("shop1"))
+        assert (result.returncode, "cannot seal the log node" in result.stderr) == (1, True), result
+        assert cluster.store.get_object("root") == root
+        repair_database(cluster, **secure.get_client_options("shop2"))

@@ -6,6 +6,7 @@ import pytest
 
 from harness.repair import (
     REFUSED_BACKUPS,
+    delete_log_without_backup,
     start_primary_without_backups,
 )
 from harness.transfer import SHORT_RETENTION, generate_tables, start_command
@@ -26,7 +27,7 @@ def test_false_404_does_not_end_the_refusal_of_an_outdated_root(cluster, fault_c
     primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     outdated_root = cluster.store.get_object("root")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "acknowledged"))
-    wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
+    delete_log_without_backup(cluster)
     primary.kill()
     cluster.store.put_object("root", outdated_root)
     node = cluster.spawn_node("primary")
@@ -48,7 +49,7 @@ def test_undeliverable_manifest_does_not_hide_the_collected_end_of_the_log(clust
     first_key = min(cluster.store.list_objects("log/0000000001/"))
     cluster.page_store.set_faults(REFUSED_BACKUPS, failed_deletion | {"key_contains": first_key})
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "acknowledged"))
-    wait_until(lambda: cluster.store.list_objects("log/0000000001/").keys() == {first_key}, "one segment remains")
+    delete_log_without_backup(cluster, first_key)
     primary.kill()
     cluster.store.put_object("root", outdated_root)
     cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": get_last_manifest_key(cluster)})

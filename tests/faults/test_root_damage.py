@@ -5,7 +5,9 @@ import time
 import pytest
 
 from harness.repair import (
+    SEAL_BYTES,
     assert_primary_refuses_to_start,
+    delete_log_without_backup,
     list_root_backups,
     repair_database,
     repair_root_and_restart,
@@ -17,8 +19,6 @@ from harness.transfer import SHORT_RETENTION, run_command, run_successfully, sta
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
-
-SEAL_BYTES = 14
 
 
 def wait_until_writable(node):
@@ -147,9 +147,12 @@ def roll_back_root_after_collection(cluster, term_count, has_backups=True, **opt
             primary.restart()
             primary.wait_until_primary()
         primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", term, "value"))
-    wait_until(
-        lambda: max(cluster.store.list_objects("log/").values(), default=0) <= SEAL_BYTES, "the log is collected"
-    )
+    if has_backups:
+        wait_until(
+            lambda: max(cluster.store.list_objects("log/").values(), default=0) <= SEAL_BYTES, "the log is collected"
+        )
+    else:
+        delete_log_without_backup(cluster)
     primary.kill()
     cluster.page_store.set_faults()
     cluster.store.put_object("root", old_root)
@@ -243,7 +246,7 @@ def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
     wait_until(lambda: list_root_backups(cluster), "a backup is written")
     cluster.page_store.set_faults({"fault": fault, "methods": ["PUT"], "key_contains": ".root"})
     primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "after", "value"))
-    wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
+    delete_log_without_backup(cluster)
     primary.kill()
     cluster.page_store.set_faults()
     cluster.store.put_object("root", old_root)
@@ -257,7 +260,7 @@ def test_failed_backup_of_the_root_is_retried_without_further_deletions(cluster)
     primary = start_primary_without_backups(cluster, create_history="0s", **SHORT_RETENTION)
     old_root = cluster.store.get_object("root")
     write_first_row(primary)
-    wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
+    delete_log_without_backup(cluster)
     time.sleep(2)  # The remaining garbage is collected.
     cluster.page_store.wait_for_injections(1)
     cluster.page_store.set_faults()

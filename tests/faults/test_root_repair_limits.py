@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 import pytest
 
 from harness.repair import (
+    delete_log_without_backup,
     repair_root_and_restart,
     start_primary_without_backups,
 )
@@ -171,7 +172,7 @@ def test_damaged_root_is_not_replaced_by_a_backup_whose_log_was_collected(cluste
     wait_until(lambda: cluster.store.list_objects("history/"), "a backup of the root is stored")
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": ".root"})
     primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "key", "value"))
-    wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
+    delete_log_without_backup(cluster)
     primary.kill()
     cluster.page_store.set_faults()
     cluster.store.put_object("root", b"damaged")
@@ -222,7 +223,7 @@ def test_collector_of_a_full_store_keeps_the_packs_after_an_outdated_root(cluste
     primary.wait_until_primary()
     outdated_root = cluster.store.get_object("root")
     primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "key", "value"))
-    wait_until(lambda: len(cluster.store.list_objects("log/")) == 1, "only the seal remains of the log")
+    delete_log_without_backup(cluster)
     primary.kill()
     packs = cluster.store.list_objects("packs/")
     cluster.store.put_object("root", outdated_root)

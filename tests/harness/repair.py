@@ -8,6 +8,7 @@ from harness.transfer import run_command, run_successfully
 from harness.waiting import wait_until
 
 REPAIR_NEEDED_STATUS = 3
+SEAL_BYTES = 14
 BACKUP_MARKER_SUFFIX = "0000000000000000.root"
 STORE_CHECK_KEY = re.compile(r"checkpoints/0{10}/\d{16}\.manifest")
 STORE_CHECK_BYTES = len("fstore store check 00")
@@ -27,6 +28,17 @@ def start_primary_without_backups(cluster: Cluster, **options: Any) -> Node:
     cluster.start_store()
     cluster.page_store.set_faults(REFUSED_BACKUPS)
     return cluster.start_primary(**options)
+
+
+def delete_log_without_backup(cluster: Cluster, *kept_keys: str) -> None:
+    """Also deletes the last segments, which a collector spares while the store refuses its backups."""
+    wait_until(
+        lambda: not any(key.endswith(BACKUP_MARKER_SUFFIX) for key in cluster.store.list_objects("history/")),
+        "no marker claims a current backup",
+    )
+    for key, size in cluster.store.list_objects("log/").items():
+        if size > SEAL_BYTES and key not in kept_keys:
+            cluster.store.delete_object(key)
 
 
 def damage_object(cluster: Cluster, key: str) -> None:

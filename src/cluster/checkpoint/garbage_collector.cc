@@ -71,6 +71,7 @@ void GarbageCollector::note_published_checkpoint(const Root& root, const Manifes
 
 void GarbageCollector::note_stored_root(const Root& root) {
   const Root previous = std::exchange(root_, root);
+  if (previous.get_log_floor() < root.get_log_floor()) previous_log_floor_ = previous.get_log_floor();
   // The range has no seal: that is above a term's segments. A listing finds the segments of earlier terms.
   const LogSlot end_slot = root.get_oldest_log_slot();
   if (const uint64_t sequence = previous.get_oldest_log_slot().sequence; sequence < end_slot.sequence) {
@@ -350,7 +351,19 @@ Task<> GarbageCollector::run_deletions() {
   }
 }
 
+// Without a backup, only the log shows that it has continued after an outdated root. Either all segments of the newest
+// checkpoint stay, or enough that the last one proves the others. A full store needs their space.
+bool GarbageCollector::is_evidence_of_root(const std::string& key) const {
+  const std::optional<LogSlot> slot = parse_log_key(key);
+  return is_retrying_root_backup_ && !errors_.is_store_full() && slot && slot->sequence >= previous_log_floor_ &&
+         slot->sequence + kMaxSegmentsInFlight + 1 >= root_.get_log_floor();
+}
+
 Task<> GarbageCollector::delete_object(std::string key) {
+  if (is_evidence_of_root(key)) {
+    scheduled_keys_.erase(key);
+    co_return schedule_deletion(std::move(key));
+  }
   DeleteRequest request{key, get_deletion_expiry_time()};
   const Status status = co_await store_.submit_deletion(std::move(request));
   scheduled_keys_.erase(key);

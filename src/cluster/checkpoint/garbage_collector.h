@@ -52,6 +52,8 @@ class GarbageCollector {
   void set_pause_predicate(std::function<bool()> predicate) { is_paused_ = std::move(predicate); }
   // The next sweep lists all packs.
   void request_pack_listing() { is_pack_listing_requested_ = true; }
+  // For a purge. The segments before the newest checkpoint are deleted even while the root has no backup.
+  void release_log_evidence() { previous_log_floor_ = root_.get_log_floor(); }
   // Succeeds if a DELETE may be sent before the caller suspends. It reads the root unless a read is recent.
   Task<Status> confirm_root();
   // For a DELETE that relies on the last confirmation.
@@ -92,6 +94,7 @@ class GarbageCollector {
   // Runs beside the deletions until a backup is stored, or the term has ended.
   Task<> retry_root_backup();
   Task<> run_deletions();
+  [[nodiscard]] bool is_evidence_of_root(const std::string& key) const;
   Task<> delete_object(std::string key);
 
   ObjectStore& store_;
@@ -99,6 +102,7 @@ class GarbageCollector {
   ErrorReporter& errors_;
   Duration retention_;
   Root root_;
+  uint64_t previous_log_floor_ = 0;  // Of the checkpoint before that of `root_`, if this collector has seen it.
   absl::btree_set<PackId> live_packs_;
   HeldPacks held_packs_;
   // The segments before each slot may be deleted from its time on. Both increase.

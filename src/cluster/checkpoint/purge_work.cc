@@ -28,6 +28,7 @@ std::vector<bool> PurgeWork::answer_request(const PurgeRequest& request, Garbage
   if (request.step == PurgeStep::kMerge) return force_merges(request);
   if (request.step == PurgeStep::kCatalog) {
     raise_min_retained_id(request.checkpoint_id);
+    collector.release_log_evidence();
     if (!needs_checkpoint()) collector.request_pack_listing();
     return {!needs_checkpoint()};
   }
