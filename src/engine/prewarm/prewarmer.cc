@@ -45,7 +45,9 @@ constexpr int kMaxFailedPassCount = 4;
 constexpr Duration kMaxRetryDelay = 4s;
 // The first node of a fleet that starts together has no peers for about this long.
 constexpr Duration kPeerArrivalTime = 2s;
-constexpr size_t kIndexFetchCount = 64;
+// Each task waits for the slowest page of its batch, so the batches are small. See journal/large-database.md.
+constexpr size_t kIndexTaskCount = 32;
+constexpr size_t kIndexFetchCount = 4;
 // In a large database, the sampled keys and the index each save about half of the device reads.
 constexpr double kSampledKeysProgress = 0.5;
 constexpr double kMaxUnfinishedProgress = 0.99;
@@ -179,7 +181,14 @@ Task<> Prewarmer::load_index(const HotSet& hot_set) {
   IndexLoader::ReadCounts counts;
   IndexLoader::add_read_counts(hot_set.keys, counts);
   IndexLoader loader(engine_, fetcher_);
-  for (loader.start_pass(counts); !loader.is_finished(); co_await yield_to_executor()) {
+  loader.start_pass(counts);
+  TaskGroup tasks;
+  for (size_t index = 0; index < kIndexTaskCount; ++index) tasks.spawn(load_index_pages(loader));
+  co_await tasks.join();
+}
+
+Task<> Prewarmer::load_index_pages(IndexLoader& loader) {
+  for (; !loader.is_finished(); co_await yield_to_executor()) {
     progress_ = std::lerp(kSampledKeysProgress, kMaxUnfinishedProgress, loader.get_progress());
     co_await loader.load_next_pages(kIndexFetchCount);
   }

@@ -57,6 +57,7 @@ class Prewarmer {
   [[nodiscard]] bool awaits_disks() const;
   Task<> fill_memory_cache(const HotPageSaver* hot_pages);
   Task<> load_index(const HotSet& hot_set);
+  Task<> load_index_pages(IndexLoader& loader);
   Task<> warm_sampled_keys(const HotSet& hot_set, Pass& pass);
   Task<std::vector<Target>> list_all_trees();
   Task<> warm_subtrees(std::vector<Target> targets, Extent extent, Pass& pass);

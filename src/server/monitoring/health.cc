@@ -111,19 +111,33 @@ std::string list_bottlenecks(const HealthInput& input) {
   }
   const NodeStatus& status = input.current.status;
   const NodeStatus& earlier_status = input.earlier.status;
+  const auto is_slow = [](const HistogramCounts& counts) {
+    return 100 * count_slow_events(counts) > counts.get_count();
+  };
+  const auto describe_wait = [](std::string_view name, const HistogramCounts& counts) {
+    return fmt::format("{} has {}", name, describe_p99(counts));
+  };
   const auto add_if_slow = [&](std::string_view name, const HistogramCounts& total,
                                const HistogramCounts& earlier_total) {
     const HistogramCounts counts = total.get_increase_since(earlier_total);
-    if (100 * count_slow_events(counts) > counts.get_count())
-      causes.push_back(fmt::format("{} has {}", name, describe_p99(counts)));
+    if (is_slow(counts)) causes.push_back(describe_wait(name, counts));
   };
   add_if_slow("the disk", status.disk.read_latency, earlier_status.disk.read_latency);
   add_if_slow("the wait for the disk", status.disk.read_queue.wait_durations,
               earlier_status.disk.read_queue.wait_durations);
+  std::multimap<uint64_t, std::string, std::greater<>> peers_by_slow_count;
   for (const auto& [id, peer] : status.peers.peers) {
     const auto earlier_peer = earlier_status.peers.peers.find(id);
-    add_if_slow("peer " + peer.address, peer.latency,
-                earlier_peer != earlier_status.peers.peers.end() ? earlier_peer->second.latency : HistogramCounts());
+    const HistogramCounts counts = peer.latency.get_increase_since(
+        earlier_peer != earlier_status.peers.peers.end() ? earlier_peer->second.latency : HistogramCounts());
+    if (is_slow(counts))
+      peers_by_slow_count.emplace(count_slow_events(counts), describe_wait("peer " + peer.address, counts));
+  }
+  for (size_t named_count = 0; const auto& [slow_count, description] : peers_by_slow_count) {
+    if (named_count++ < kMaxNamedMemberCount) causes.push_back(description);
+  }
+  if (peers_by_slow_count.size() > kMaxNamedMemberCount) {
+    causes.push_back(fmt::format("{} other peers are slow", peers_by_slow_count.size() - kMaxNamedMemberCount));
   }
   const Duration available_time = (input.current.time - input.earlier.time) * std::ssize(input.state.reader_threads);
   const Duration cpu_time = current.reader_cpu_time - earlier.reader_cpu_time;
