@@ -98,6 +98,8 @@ install_client_tools() {
   # Some Node.js packages include npm and conflict with Debian's.
   command -v npm >/dev/null || install_packages node
   unpack_debian_tool prometheus /usr/bin/promtool
+  unpack_debian_tool prometheus /usr/bin/prometheus
+  install_conda_tool helm kubernetes-helm=4.2 || true
   unpack_debian_tool haproxy /usr/sbin/haproxy
   install_conda_tool valkey-server valkey-server=9.1 || true
   # Debian's Django has no Redis backend. The tests find this environment's Python beside django-admin.
