@@ -46,3 +46,17 @@ At 10,000 operations a second they are mostly wake-ups and polling.
 
 The last row was the worst gap. While the first get waited for its proof, the other 15 were copied and prefetched, although their rows were in memory. They now stay in the input unless the first one
 misses a page, and run as one batch after the proof.
+
+The remaining factor of 1.7 looked like a cost of `GET`, but the two phases differ in their tables and in the generator's checks, and the profile of `GET` had many more rounds of proofs.
+With one client program and the same 100,000 rows (`redis-benchmark -c 50 -P 16 -r 100000`, three alternating runs) no gap is left:
+
+| Command | Microseconds |
+| --- | --- |
+| `GET` | 2.8 to 4.1 |
+| `ROW.GET LATEST` | 4.3 to 4.4 |
+| `ROW.GET` | 1.9 to 2.2 |
+| `SET` | 11.2 to 12.3 |
+| `ROW.PUT` | 11.9 to 12.0 |
+| `INCR` of one key, one run | 7.9 |
+
+Loading Valkey through `WAITAOF` took four minutes for 32 MiB, so the scenario loads without it.

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from collections.abc import Callable
 
 import django
 import flask
@@ -11,12 +12,12 @@ from flask_caching import Cache
 from flask_session import Session
 
 
-def wait_for_expiry(get_value):
+def wait_for_expiry(get_value: Callable[[], object]) -> None:
     while get_value() is not None:
         time.sleep(0.05)
 
 
-def check_django(url):
+def check_django(url: str) -> None:
     backend = {"BACKEND": "django.core.cache.backends.redis.RedisCache", "LOCATION": url}
     settings.configure(SECRET_KEY="test", CACHES={"default": backend})
     django.setup()
@@ -50,18 +51,19 @@ def check_django(url):
     assert server.dbsize() == 0
 
 
-def check_flask_caching(url):
-    application, calls = flask.Flask(__name__), []
+def check_flask_caching(url: str) -> None:
+    application = flask.Flask(__name__)
+    calls: list[int] = []
     cache = Cache(application, config={"CACHE_TYPE": "RedisCache", "CACHE_REDIS_URL": url})
 
     @cache.memoize()
-    def compute_price(product):
+    def compute_price(product: int) -> int:
         calls.append(product)
         return 10 * product
 
     @application.route("/")
     @cache.cached()
-    def render_page():
+    def render_page() -> str:
         return str(compute_price(len(calls) + 1))
 
     assert [application.test_client().get("/").text for _ in range(2)] == ["10", "10"]
@@ -85,18 +87,18 @@ def check_flask_caching(url):
     assert redis.Redis.from_url(url).dbsize() == 0
 
 
-def check_flask_session(url):
+def check_flask_session(url: str) -> None:
     application, server = flask.Flask(__name__), redis.Redis.from_url(url)
     application.config |= {"SESSION_TYPE": "redis", "SESSION_REDIS": server, "PERMANENT_SESSION_LIFETIME": 3600}
     Session(application)
 
     @application.route("/add")
-    def add_item():
+    def add_item() -> str:
         flask.session["count"] = flask.session.get("count", 0) + 1
         return str(flask.session["count"])
 
     @application.route("/logout")
-    def log_out():
+    def log_out() -> str:
         flask.session.clear()
         return ""
 
