@@ -130,7 +130,12 @@ READS = Scenario(
     "40,000 reads/s from SSD before, during and after --seconds of 50,000 scattered writes/s",
     measure_reads_during_writes,
     ["reads_per_s", "worst_second_p99_ms", "failed_reads", "final_device_reads_per_read", *FIGURES],
-    create_scattered_defaults({"read-rate": 40_000, "sessions": 250}, systems=["fstore"]),
+    create_scattered_defaults(
+        {"read-rate": 40_000, "sessions": 250},
+        systems=["fstore"],
+        memory_mib=0,
+        primary_option=[("threads", 4), ("memory-cache", "4GiB")],
+    ),
 )
 SALE = Scenario(
     "the writes of the busiest merchant step up 50-fold, beside those of the others",
