@@ -115,13 +115,13 @@ SMALL_ROWS = create_scattered_scenario(
 )
 INCOMPRESSIBLE = create_scattered_scenario("the same for incompressible rows", {}, value_format="random")
 LARGE_TABLES = create_scattered_scenario(
-    "the same for 8 tables of 8 GB on average, with padded rows",
+    "the same for 32 tables of 8 GB on average, with padded rows",
     {},
     systems=["fstore"],
     value_format="padded",
-    merchants=1,
-    data_mib=61_040,
-    disk_mib=16_384,
+    merchants=4,
+    data_mib=244_160,
+    disk_mib=40_960,
 )
 CONDITIONS = create_scattered_scenario(
     "the same with a fifth of the writes as ROW.CAS on cold rows", {"cas-percent": 20}, systems=["fstore"]
