@@ -13,6 +13,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [One tree walker](tree-walker.md)
 - [Merges on large tables](bounded-merges.md)
 - [Compaction beside the checkpoints](compaction.md)
+- [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
 - [Write amplification on JSON rows](write-amplification.md)
 - [Pages of 4 KiB or 8 KiB](page-size.md)
 - [Page compression](page-compression.md)

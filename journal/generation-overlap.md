@@ -27,9 +27,14 @@ The model has five more rules. Removing `overlap_uploads_base` first gave no cou
 
 ## Result
 
-`bench/run.py log-faults --seconds 5`, one pair of runs on 32 virtual CPUs. The host was busy: the CPUs waited 2.7 s for it in the first run, and 155 s in the second and the benchmarks after it.
+`bench/run.py log-faults --seconds 5` on 32 virtual CPUs, one run each, with 10,000 writes/s. No request failed. In ms:
 
-| Worst second, in ms | Paused, before | Killed, before | Paused, overlap | Killed, overlap |
-| --- | --- | --- | --- | --- |
-| Slowest write | 163 | 132 | 22 | 25 |
-| Read p99 | 29.9 | 29.2 | 7.7 | 8.8 |
+| | No fault | Paused | Killed | Restarted | Replaced |
+| --- | --- | --- | --- | --- | --- |
+| Slowest write, with the pause | 14 | 163 | 132 | 17 | |
+| Slowest write, with the overlap | 7.6 | 10 | 10 | 10 | 12 |
+| Worst second's read p99, with the pause | 1.5 | 30 | 29 | 1.0 | |
+| Worst second's read p99, with the overlap | 0.73 | 0.71 | 0.70 | 0.77 | 0.77 |
+| Write p99 with the overlap: median second; worst second | 2.8; 3.4 | 4.1; 5.1 | 4.8; 6.7 | 3.9; 5.2 | 4.4; 5.4 |
+
+The run with the overlap also had the [polling control thread](write-throughput.md). The remaining rise of the write p99 lasts as long as the fault, because a commit then waits for the slower of two members.

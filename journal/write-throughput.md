@@ -1,0 +1,55 @@
+# The primary's control thread: rows per second, and the commit's latency
+
+**Problem.** The shop mix reached 86,000 of 150,000 rows/s, and the median commit took four times a round trip plus a sync.
+
+All figures are from 32 virtual CPUs (AMD EPYC), with three log nodes on one virtual device. Every answer was checked.
+
+## Rows per second
+
+**The generator was the first limit.** It sent one write and then polled, so a writer that had fallen behind still paid two system calls per write. It now sends all overdue writes, with one call per connection.
+With a busy host, that alone raised the rate from 36,000 to between 100,000 and 114,000. With a quiet host, the unchanged primary then accepted 150,000 rows/s, but its control thread was saturated.
+
+A profile of that thread showed no hot function, but cache misses in a row: the request, which another core has written; the table's name; the memtable's skip list; and the request again when it is freed.
+
+| Change | Share of the control thread, before and after, in profiles at 50,000 to 60,000 rows/s on a busy machine |
+| --- | --- |
+| Readers pass writes through one queue, and groups of 16 are prefetched and their names looked up together | No clear gain at that rate, where most groups have one write. Under a backlog, the lookup took 4.3% instead of 5.4%. |
+| The skip list searches of 16 rows run in lockstep before the insertions, on followers too | 12.3% to 8.2% |
+| The message to a log node is allocated once. Appending its checksum had doubled the buffer, and large buffers come from fresh pages. | It was 5.6% under a backlog. Not profiled again. |
+| Requests are prefetched before their replies | Not measured alone |
+
+With the first two, a row took 5.7 to 7.6 µs instead of 7.0 to 8.7. With all of them, in one pair of runs of 24 s at 150,000 rows/s:
+
+| | Before | After |
+| --- | --- | --- |
+| Rows/s in the last 4 s | 145,554 | 149,994 |
+| Write median in the last 4 s, ms | 294 | 7.1 |
+| Write p99 of the run, ms | 327 | 38 |
+
+That leaves little headroom. A fifth of the thread's time is the kernel's copy of each batch to three log nodes and one follower, and each further follower adds to that. A thread for those sends is the next step.
+The roofline of this design is one core, at about 2 µs per row for the copies and 1 µs for validating and applying it, or 300,000 rows/s.
+
+When the busiest merchant's writes stepped up 50-fold, to 60,000 a second beside 10,000 of the others, none was refused in 15 s, and the p99 of both was 4.8 ms.
+
+## The commit
+
+A build with timestamps ran while the host was busy, which tripled all times. Medians at 10,000 writes/s, in µs:
+
+| Stage | Time |
+| --- | --- |
+| From the reader to the sequencer | 66 to 114, and 8 to 17 if the control thread polls |
+| Sending a batch to three members | 70 to 116 |
+| A member's write and sync | 430 to 650, against 255 for a single writer |
+| From sending a batch to its second acknowledgment | 810 to 1,630 |
+| Streaming it to two followers, applying it and replying | 96 to 127 |
+| From the reply to the reader | 150 to 300 |
+
+A write waits for half of the batch before it, and then for its own. Two changes followed. The primary's control thread now polls. It streams a batch only after the replies and the next batch, since each follower costs a
+system call that wakes a CPU. With a quiet host, three alternating runs gave medians of 0.93, 0.91 and 0.89 ms, against 1.16, 1.01 and 1.04. The two were not measured apart; polling alone had gained 5% [earlier](quorum-log-in-nodes.md).
+
+These gained nothing that stood out from the noise: sending the next batch before applying the committed one; a spacing of 100 or 200 µs between batches instead of 1 ms, which only lengthened the queue at the members;
+and a generator that polls. Polling on the members' sync threads gained 10 to 25% with the busy host, but nothing with [a quiet one](log-node-storage.md), and would cost each log node a second CPU.
+
+Sending each batch to two members first would spare a shared device a third of its syncs. It was not built: with two members, the median second's p99 is 4.1 to 4.8 ms instead of 2.8.
+
+**The goal of 1.5 times the roofline is missed.** A round trip plus a sync took 0.23 to 0.26 ms, so the median is 3.8 times that. A client's own round trip, which the roofline omits, uses half of the allowed margin.
