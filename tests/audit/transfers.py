@@ -38,7 +38,7 @@ def write_tables(path: Path, tables: Tables, random: Random) -> None:
     ]
     with path.open("w", newline="") as file:
         if path.suffix == ".csv":
-            writer = csv.DictWriter(file, [*FIELDS, "encoding"])
+            writer = csv.DictWriter(file, [*FIELDS, "encoding"], quoting=csv.QUOTE_ALL)
             writer.writeheader()
             writer.writerows(records)
         else:
