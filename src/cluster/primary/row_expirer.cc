@@ -90,7 +90,7 @@ Task<> RowExpirer::watch_deadlines() {
     while (!sweeps_.empty() && workers_.get_task_count() < kMaxWorkerCount) workers_.spawn(run_sweeps());
     // A sweep gets one interval to finish. If it finds that the row has been replaced, the log need not advance.
     const uint64_t due_ms = std::max(deadlines_.get_min_deadline_ms(), sequencer_.get_logged_time_ms());
-    if (due_ms + to_milliseconds(interval) <= time_ms) sequencer_.advance_log_time();
+    if (has_expired(due_ms + to_milliseconds(interval), time_ms)) sequencer_.advance_log_time();
   }
 }
 
