@@ -6,6 +6,7 @@ from harness.client import LATEST
 from harness.cluster import format_options
 from harness.process import run_program
 from harness.store import format_store_url
+from harness.waiting import wait_until
 
 DATASET = {"merchants": 40, "data_size": "20MiB"}
 WORKLOAD = {"duration": "1s", "warmup": "0", "read_rate": 1000, "sessions": 4, "write_rate": 500, "delete_percent": 20}
@@ -68,6 +69,14 @@ def test_new_connections_latest_reads_and_cas_writes_are_checked(cluster):
     report = json.loads(result.stdout)
     for name in ("first_reads", "latest_reads", "cas_writes"):
         assert report[name]["outcomes"]["ok"] > 30, name
+
+
+def test_expiring_rows_are_checked(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower()
+    options = {"expiring_percent": 50, "time_to_live": "100ms", "scattered_write_percent": 30, "cas_percent": 50}
+    assert_passed(run_bench(cluster, followers=follower.address, read_timeout="1m", write_timeout="1m", **options))
+    wait_until(lambda: primary.get_info()["expired_rows_total"], "a row has expired")
 
 
 def test_load_step_starts_at_a_fraction_of_the_rate(cluster):

@@ -187,6 +187,8 @@ void add_write_options(CLI::App& group, bench::Options& options) {
   add_number_option(group, "--cas-clients", options.cas_client_count,
                     "Clients that all read one row and send ROW.CAS, in a closed loop", 0, 1024)
       ->excludes("--cas-percent");
+  add_percent_option(group, "--expiring-percent", options.expiring_percent, "Writes that are a ROW.PUTEX of one row");
+  add_duration_option(group, "--time-to-live", options.time_to_live, "Of the rows of --expiring-percent", 1ms);
   add_percent_option(group, "--append-percent", options.append_percent, "Appends among the shop writes");
   add_percent_option(group, "--recent-write-percent", options.recent_write_percent,
                      "Updates of a table's newest 100 rows among the shop writes");

@@ -51,6 +51,7 @@ void Checker::finish_history() {
 }
 
 void Checker::begin_reader_history() {
+  model_.get_expiries().ignore_read_times();
   served_ = {};
   session_positions_.clear();
   nodes_.clear();
@@ -83,6 +84,7 @@ void Checker::handle_event(WriteResult&& result) {
     connection_position = result.position;
     acknowledged_.add_observation(result.receive_time, result.position);
     model_.add_committed_write(request.operations, result.position);
+    model_.get_expiries().add_committed_write(request.operations, result);
   } else if (result.outcome == Outcome::kConflict) {
     record_check(Check::kLogOrder, result.position >= position_floor, [&] {
       return fmt::format("write {} got CONFLICT at position {}, below the earlier position {}", result.write_id,
@@ -191,7 +193,8 @@ void Checker::run_deferred_checks() {
   while (!deferred_writes_.empty() && deferred_writes_.front().write_id_limit <= first_pending_id) {
     const CompletedWrite& write = deferred_writes_.front().event;
     if (write.result.position > horizon_) {
-      const Mismatch mismatch = model_.check_write(write.operations, write.result.outcome, write.result.position);
+      const Mismatch mismatch =
+          model_.check_write(write.operations, write.result.outcome, write.result.position, write.result.receive_time);
       record_check(Check::kLogOrder, !mismatch, [&] {
         return fmt::format("write {} ({} at position {}): {}", write.result.write_id,
                            get_outcome_name(write.result.outcome), write.result.position, mismatch.value_or(""));

@@ -127,6 +127,16 @@ size_t CommandCodec::append_write(std::string& output, std::span<Operation> oper
     append_compare_and_set(output, operations.front().row, operations.back().row, generate_value);
     return 1;
   }
+  if (operations.front().kind == OperationKind::kTimeToLive) {
+    Row& row = operations.back().row;
+    append_array_header(output, 5);
+    append_argument(output, "ROW.PUTEX");
+    append_table(output, row.table);
+    append_argument(output, operations.front().row.key);
+    append_key(output, row.key);
+    append_value(output, generate_value(row.table), row);
+    return 1;
+  }
   if (count_command_operations(operations) == operations.size()) {
     append_write_command(output, operations, generate_value);
     return 1;

@@ -36,7 +36,8 @@ struct Row {
 };
 
 // A ROW.CAS is a kExpect, which has the expected value or kNil, followed by a kPut of the same row.
-enum class OperationKind : uint8_t { kPut, kDelete, kCreate, kDrop, kTruncate, kExpect };
+// A ROW.PUTEX is a kTimeToLive, whose key is the duration in milliseconds, followed by one kPut.
+enum class OperationKind : uint8_t { kPut, kDelete, kCreate, kDrop, kTruncate, kExpect, kTimeToLive };
 
 struct Operation {
   OperationKind kind = OperationKind::kPut;

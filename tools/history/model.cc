@@ -19,7 +19,7 @@ void for_each_effective_operation(std::span<const Operation> operations, Functio
     if (operation.is_schema_change()) last_schema_changes[operation.row.table] = &operation;
   }
   for (const Operation& operation : operations) {
-    if (operation.kind == OperationKind::kExpect) continue;
+    if (operation.kind >= OperationKind::kExpect) continue;
     const auto schema_change = last_schema_changes.find(operation.row.table);
     if (schema_change != last_schema_changes.end() && schema_change->second > &operation) continue;
     if (operation.is_schema_change()) {
@@ -90,6 +90,7 @@ void Model::add_initial_state(std::span<const Operation> operations) {
 void Model::add_committed_write(std::span<const Operation> operations, Position position) {
   for_each_effective_operation(operations, [&](const Operation& operation, ValueHash value) {
     Table& table = get_table(operation.row.table);
+    table.has_expiring_rows |= operations.front().kind == OperationKind::kTimeToLive;
     (operation.is_schema_change() ? table.schema : table.rows[operation.row.key]).insert_version({position, value});
   });
 }
@@ -108,6 +109,9 @@ void Model::add_indeterminate_write(std::span<const Operation> operations, Posit
     if (!versions.empty() && versions.back().range == range) versions.pop_back();
     versions.push_back({range, value});
   });
+  if (operations.empty() || operations.front().kind != OperationKind::kTimeToLive) return;
+  const Operation expiry{OperationKind::kDelete, operations.back().row};
+  add_indeterminate_write({&expiry, 1}, earliest_position + 1);
 }
 
 Candidates Model::find_table_candidates(TableNumber number, Position position) {
@@ -148,8 +152,10 @@ Mismatch Model::check_table(TableNumber number, bool exists, Position position) 
                      candidates.committed.value == kNil ? "absent" : "present", describe_source(candidates));
 }
 
-Mismatch Model::check_row(Table& table, const VersionList& versions, const Row& row, Position position) {
+Mismatch Model::check_row(Table& table, const VersionList& versions, const Row& row, Position position,
+                          Observation observation) {
   Candidates candidates = find_row_candidates(table, row.key, versions, position);
+  if (table.has_expiring_rows && expiries_.observe_row(candidates, row.value, observation)) return {};
   if (candidates.observe_value(row.value)) return {};
   return fmt::format("table {} key {} has {}, expected {} ({})", row.table, row.key, describe_value(row.value),
                      describe_value(candidates.committed.value), describe_source(candidates));
@@ -159,7 +165,9 @@ Mismatch Model::check_gets(const Read& read) {
   for (const Row& row : read.rows) {
     if (Mismatch mismatch = check_table(row.table, true, read.position)) return mismatch;
     Table& table = get_table(row.table);
-    if (Mismatch mismatch = check_row(table, find_versions(table, row.key), row, read.position)) return mismatch;
+    if (Mismatch mismatch =
+            check_row(table, find_versions(table, row.key), row, read.position, {read.position, read.receive_time}))
+      return mismatch;
   }
   return {};
 }
@@ -178,7 +186,8 @@ Mismatch Model::check_scan(const Read& read) {
   if (Mismatch mismatch = check_table(read.table, true, read.position)) return mismatch;
   Table& table = get_table(read.table);
   const auto check_entry = [&](const auto& entry, const Row* row) {
-    return check_row(table, entry.second, row != nullptr ? *row : Row{read.table, entry.first, kNil}, read.position);
+    return check_row(table, entry.second, row != nullptr ? *row : Row{read.table, entry.first, kNil}, read.position,
+                     {read.position, read.receive_time});
   };
   const KeyNumber preloaded_end = std::max(read.from_key, table.preloaded_row_count);
   const auto preloaded = std::views::iota(read.from_key, preloaded_end) | std::views::transform([&](KeyNumber key) {
@@ -205,23 +214,26 @@ Mismatch Model::check_read(const Read& read) {
 bool Model::is_determinate(const Read& read) const {
   const auto is_table_determinate = [&](TableNumber number) {
     const auto entry = table_index_.find(number);
-    return entry != table_index_.end() && entry->second->indeterminate_schema.empty() &&
-           entry->second->indeterminate_clears.empty() && entry->second->indeterminate_rows.empty();
+    return entry != table_index_.end() && !entry->second->has_expiring_rows &&
+           entry->second->indeterminate_schema.empty() && entry->second->indeterminate_clears.empty() &&
+           entry->second->indeterminate_rows.empty();
   };
   if (read.kind <= ReadKind::kMultiGet) return std::ranges::all_of(read.rows, is_table_determinate, &Row::table);
   return read.kind != ReadKind::kListTables && is_table_determinate(read.table);
 }
 
-Mismatch Model::check_condition(const Row& expected, Outcome outcome, Position position) {
+Mismatch Model::check_condition(const Row& expected, Outcome outcome, Observation observation) {
+  const Position position = observation.position;
   Table& table = get_table(expected.table);
   const VersionList& versions = find_versions(table, expected.key);
-  if (outcome == Outcome::kOk) return check_row(table, versions, expected, position - 1);
+  if (outcome == Outcome::kOk) return check_row(table, versions, expected, position - 1, observation);
   if (outcome != Outcome::kConflict) return {};
   const Candidates candidates = find_row_candidates(table, expected.key, versions, position);
   const auto explains_conflict = [&](ValueHash value) {
     return value != expected.value && candidates.allows_value(value);
   };
   if (explains_conflict(candidates.committed.value) ||
+      (expected.value != kNil && expiries_.may_have_expired(candidates.committed, observation)) ||
       std::ranges::any_of(candidates.indeterminate, explains_conflict, &IndeterminateVersion::value)) {
     return check_table(expected.table, true, position);
   }
@@ -229,9 +241,10 @@ Mismatch Model::check_condition(const Row& expected, Outcome outcome, Position p
                      describe_value(expected.value), describe_source(candidates));
 }
 
-Mismatch Model::check_write(std::span<const Operation> operations, Outcome outcome, Position position) {
+Mismatch Model::check_write(std::span<const Operation> operations, Outcome outcome, Position position,
+                            TimePoint receive_time) {
   if (!operations.empty() && operations.front().kind == OperationKind::kExpect) {
-    Mismatch mismatch = check_condition(operations.front().row, outcome, position);
+    Mismatch mismatch = check_condition(operations.front().row, outcome, {position, receive_time});
     if (mismatch || outcome == Outcome::kConflict) return mismatch;
   }
   if (outcome == Outcome::kConflict) return "the write has no condition";
@@ -268,6 +281,10 @@ void Model::prune_versions(Position horizon, Position newest_position) {
     absl::erase_if(table->indeterminate_rows, [](const auto& entry) { return entry.second.empty(); });
     for (auto entry = table->rows.begin(); entry != table->rows.end();) {
       entry->second.prune_versions(horizon);
+      if (const Position position = entry->second.find_version(horizon).position;
+          expiries_.has_expired(position, horizon)) {
+        entry->second.insert_version({position, kNil});
+      }
       const Version newest = entry->second.find_version(kMaxPosition);
       const bool is_removed = newest.position < clear_position || (newest.value == kNil && newest.position <= horizon);
       const bool is_needed =
@@ -275,6 +292,7 @@ void Model::prune_versions(Position horizon, Position newest_position) {
       entry = is_needed ? std::next(entry) : table->rows.erase(entry);
     }
   }
+  expiries_.prune_expiries(horizon);
 }
 
 size_t Model::count_versions() const {

@@ -50,6 +50,7 @@ Status validate_options(const Options& options) {
     return reject("--cas-percent needs --scattered-write-percent");
   }
   if (options.peer == Peer::kNone) return {};
+  if (options.expiring_percent > 0) return reject("--peer needs --expiring-percent to be 0");
   if (options.has_cas_writes()) return reject("--peer needs --cas-percent and --cas-clients to be 0");
   if (options.name_formats.keys != history::KeyFormat::kDecimal) return reject("--peer needs --key-format decimal");
   if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {

@@ -72,6 +72,8 @@ struct Options {
   double scattered_write_percent = 0;
   double cas_percent = 0;
   uint32_t cas_client_count = 0;
+  double expiring_percent = 0;
+  Duration time_to_live = 10s;
   bool writes_tables_in_turn = false;
   double append_percent = 50;
   double recent_write_percent = 40;

@@ -98,6 +98,12 @@ class Writer {
     if (is_scattered && random_.draw_with_percent(options_.cas_percent)) {
       return client_.send_compare_and_set(draw_operation().row, intended_time);
     }
+    if (options_.expiring_percent > 0 && random_.draw_with_percent(options_.expiring_percent)) {
+      const history::Row row = draw_operation().row;
+      const auto duration_ms = static_cast<KeyNumber>(to_milliseconds(options_.time_to_live));
+      return client_.send_write({{OperationKind::kTimeToLive, {row.table, duration_ms}}, {OperationKind::kPut, row}},
+                                traffic, intended_time);
+    }
     std::vector<Operation> operations(random_.draw_with_percent(options_.transaction_percent) ? kTransactionRowCount
                                                                                               : 1);
     std::ranges::generate(operations, draw_operation);
@@ -148,7 +154,7 @@ class Writer {
       if (options_.cas_client_count > 0) update_contended_row();
     } else if (outcome == Outcome::kOk) {
       for (const auto& [kind, row] : write.operations) {
-        if (row.key >= dataset_.get_row_count(row.table)) {
+        if (kind != OperationKind::kTimeToLive && row.key >= dataset_.get_row_count(row.table)) {
           dataset_.set_row_count(row.table, static_cast<uint32_t>(row.key + 1));
         }
       }

@@ -293,6 +293,56 @@ TEST_F(CheckerTest, DetectsALostWriteInTheFinalVerification) {
   }
 }
 
+struct ExpiringRowTest : CheckerTest {
+  ExpiringRowTest() { commit_write(30, make_expiring_put(31)); }
+
+  static std::vector<Operation> make_expiring_put(ValueHash value) {
+    return {{OperationKind::kTimeToLive, {kTable, 1000}}, make_put(1, value)};
+  }
+};
+
+TEST_F(ExpiringRowTest, DetectsARowThatExpiresEarlyOrWithoutAPosition) {
+  expect_violation(Check::kSnapshotConsistency, make_get(31, 1, kNil));
+  advance_time(1s);
+  expect_violation(Check::kSnapshotConsistency, make_get(30, 1, kNil));
+  expect_valid(make_scan(31, 5, {{2, 22}}));
+}
+
+TEST_F(ExpiringRowTest, DetectsNodesThatDisagreeOnThePositionOfTheExpiry) {
+  advance_time(1s);
+  expect_valid(make_get(33, 1, 31));
+  expect_violation(Check::kSnapshotConsistency, make_get(33, 1, kNil));
+  expect_valid(make_get(35, 1, kNil));
+  expect_violation(Check::kSnapshotConsistency, make_get(35, 1, 31));
+  expect_violation(Check::kSnapshotConsistency, make_get(36, 1, 21));
+}
+
+TEST_F(ExpiringRowTest, DetectsARowThatOutlivesItsDeadlineOrTakesItsSuccessorWithIt) {
+  advance_time(10s);
+  commit_write(40, {make_put(2, 42)});
+  expect_violation(Check::kSnapshotConsistency, make_get(40, 1, 31));
+  commit_write(50, {make_put(1, 51)});
+  expect_violation(Check::kSnapshotConsistency, make_get(60, 1, kNil));
+}
+
+TEST_F(ExpiringRowTest, AcceptsConditionsAndIndeterminateWritesThatSeeTheExpiry) {
+  advance_time(1s);
+  finish_write(send_write({{OperationKind::kExpect, {kTable, 1, 31}}, make_put(1, 41)}), Outcome::kConflict, 31);
+  commit_write(32, {{OperationKind::kExpect, {kTable, 1, kNil}}, make_put(1, 42)});
+  finish_write(send_write(make_expiring_put(43)), Outcome::kTimeout);
+  expect_valid(make_get(33, 1, 43));
+  expect_valid(make_get(34, 1, kNil));
+}
+
+TEST_F(ExpiringRowTest, ForgetsExpiredRows) {
+  for (Position position = 40; position < 2000; ++position) {
+    advance_time(10s);
+    commit_write(position, {{OperationKind::kTimeToLive, {kTable, 1000}}, make_put(position, 7)});
+  }
+  EXPECT_LT(checker.count_model_versions(), 200);
+  expect_valid(make_get(1999, 50, kNil));
+}
+
 TEST_F(CheckerTest, DetectsAMalformedReply) { expect_violation(Check::kProtocol, {.outcome = Outcome::kMalformed}); }
 
 TEST_F(CheckerTest, PrunesOldVersionsAndCountsAnswersThatNeedThem) {
