@@ -18,8 +18,11 @@ std::string build_page(FuzzedDataProvider& input) {
   std::vector<Row> rows;
   std::vector<ChildEntry> children;
   for (const std::string& key : keys) {
-    rows.push_back({key, key, input.ConsumeBool()});
-    children.push_back({key});
+    const bool is_deleted = input.ConsumeBool();
+    const uint64_t deadline_ms =
+        is_deleted || input.ConsumeBool() ? kNoDeadlineMs : input.ConsumeIntegralInRange<uint64_t>(0, kMaxDeadlineMs);
+    rows.push_back({key, key, is_deleted, deadline_ms});
+    children.push_back({key, {}, deadline_ms});
   }
   std::string page;
   if (input.ConsumeBool()) {
@@ -76,6 +79,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const PageView view(bytes.data());
   for (size_t index = 0; index < view.get_entry_count(); ++index) {
     FSTORE_CHECK(view.get_row(index).value.end() <= bytes.end());
+    FSTORE_CHECK(view.get_row(index).deadline_ms >= view.find_min_deadline_ms());
     search_page(view, view.get_key(index));
   }
   search_page(view, input.ConsumeRemainingBytesAsString());
