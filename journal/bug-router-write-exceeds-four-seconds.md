@@ -22,3 +22,6 @@ so a transfer that is making progress is not cut short.
 `test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary` and `LargeWriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds` cover large writes.
 
 With the fix for large writes reverted, its unit test fails for lack of a reply.
+
+**Later change.** A transfer that is still incomplete at the deadline is now cancelled, and the write gets `UNAVAILABLE`. The node executes nothing of it, and a repetition by the client has no such deadline.
+`WriteOnASlowLinkIsRefusedWithinFourSecondsOfAFailure` covers it.

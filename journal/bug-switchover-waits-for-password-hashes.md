@@ -9,3 +9,7 @@
 **No fix was attempted.** The router would have to log each user in on every candidate in advance.
 
 **Test.** `test_switchover_fails_no_write_of_users_with_chosen_passwords`, an expected failure.
+
+**Since then** the router logs each user in on every node in advance, so only a node that has just started is affected. Letting a link's login wait for room in the queue of hashes was considered
+and dropped: writes that wait for over `--write-timeout` become `INDETERMINATE`, which is worse than the present `UNAVAILABLE`. Passing verified digests from the primary to its followers would
+remove the wait, but lets anyone with the `replicate` right test guesses at the speed of SHA-256.

@@ -21,3 +21,6 @@ A guesser gets one guess a second for each connection. A bound that is independe
 **Tests.** `test_wrong_passwords_do_not_block_a_first_login`, of which the case of many names from one host is expected to fail, and
 `GuessingDelaysOnlyTheChosenPasswordsOfThatHostAndName`. A full queue now admits another name, so the check that it treats known and unknown names alike moved to
 `FullQueueRefusesKnownAndUnknownNamesAlike`.
+
+**Behind a router.** All clients of a router counted as one host, so a flood from any of them blocked all others. The router now sends the client's address before each `AUTH`. The node
+believes it only from a user with the `monitor` or `replicate` right, or a guesser could choose a new host for each guess. Test: `test_wrong_passwords_of_another_host_do_not_block_a_first_login`.

@@ -88,3 +88,31 @@ then looked full, and the refusals kept the overload state alive. The estimate o
 Latency alone cannot tell a queue from a slow network. The node now reports on each link whether its thread waited for under 5% of the last 5 ms, or its socket stayed blocked. Only then does a delay count,
 and the base delay is gone. Behind `fstore bench delay-proxy --jitter 30ms` at 16,000 reads/s, the primary got 11,142 of 197,000 reads before, and 276 to 923 afterwards. That rate did not reproduce the refusals.
 `JitterOfTheNetworkIsNoOverload` covers them in virtual time.
+
+## A backlog behind the peers
+
+The next run on separate machines offered 320,000 reads/s to followers that could serve 75,000, limited by their network to their peers. Their reader threads were 20% busy, so no node reported saturation and
+no limit applied. 80% of the reads timed out, and the routers lost nodes about 250 times each in 3.5 minutes.
+
+| Option | Assessment |
+| --- | --- |
+| Any delay above a few hundred milliseconds counts | A slow store or one deep pipeline of cold reads looks the same, and would lower the throughput again. |
+| The node reports its own overload state | That state needs seconds of evidence on one stream, and the router moves clients between streams. |
+| A short read of an open-loop client took 1 s | Chosen. The router sees the client's whole backlog. Little's law gives the limit for 250 ms in one step. |
+
+The limit then grows by a third per second, so the latency of accepted reads swings between 0.25 and about 2 s, with full throughput. That is far above the 5 ms of a CPU overload, but no read times out.
+`BacklogBehindPeersOrTheStoreIsRefused` offers four times the capacity in virtual time. A probe that times out while the node's links deliver no longer makes it unusable; that this caused the lost nodes is a guess.
+
+The same run showed three faults of the ranks. The first two ready followers got all reads while seven others were over 90% warm. An unready primary got as many reads as an unready follower, which delayed its
+checkpoints. And each router probed 110 nodes that only hold caches.
+
+## Pipelines stay on one node
+
+A short pipeline used to be divided among the preferred nodes of its reads. Five conditions limited that, because replies from two nodes can go backward: its depth, its age, the requests behind it, the thread's
+utilization, and a budget. With log nodes the position advances thousands of times a second, so the budget was usually spent, on repetitions that also counted against tenants' limits. All of that is gone.
+The cost is that only the first outstanding read of a connection has affinity.
+
+Keeping pipelines on their node first raised the p99 under overload from 3.8 to 6.4 ms in virtual time: a pipeline on the primary drained before each further read. It now stays while all followers are full.
+
+The same change removed other special cases. Snapshots use the forwarder of other reads. A link's sessions accept slightly larger requests, so no read needs a separate barrier. Hedges, stalls and refusals choose
+their node by one rule. Each stream has a timer instead of two lists that were scanned.

@@ -311,9 +311,9 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return take_number(text, '=');", "return {};")],
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
     "router-tenant-position": [Edit(READS, "positions.get_position(request.tenants)", "0")],
-    "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
+    "router-copy-token": [Edit(READS, "options.token = options.after.value_or(0);", "options.token = 0;")],
     "router-reply-order": [Edit(READS, "return *request.position >= get_min_position(request) &&", "return")],
-    "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request.options);", "")],
+    "router-barrier": [Edit(READS, " || (!has_delivered_read_ && !options.after)", "")],
     "router-barrier-until-delivery": [
         Edit(READS, "  attempt.latency_class =", "has_delivered_read_ = true; attempt.latency_class =")
     ],
@@ -349,16 +349,12 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
             "return was_held_back_ || pool_.get_time()",
         )
     ],
-    "router-snapshot-hedging": [Edit(READS, "request.type != RequestType::kRead ||", "!is_read(request) ||")],
+    "router-snapshot-hedging": [Edit(READS, "first->type == RequestType::kRead && latency_class", "latency_class")],
     "router-snapshot-connection": [
         Edit(READS, "if (request.type == RequestType::kSnapshotBegin) upstream.prevent_reuse();", "")
     ],
     "router-snapshot-loss": [
-        Edit(
-            "router/session/snapshot_forwarder.cc",
-            'record_rare_branch("router lost a snapshot");',
-            "pinned_position_.reset();",
-        )
+        Edit(READS, 'if (is_pinned) record_rare_branch("router lost a snapshot");', "pinned_position_.reset();")
     ],
     "router-pool-per-user": [Edit(POOL, "try_emplace({user, password},", "try_emplace({{}, {}},")],
     # A password is accepted while another session uses it.
@@ -370,20 +366,22 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
             "    session_.context.upstreams.get_account(*login->user, *login->password).use_count() == 2) {",
         )
     ],
-    "router-noauth": [Edit(READS, "upstream.has_login() && try_retry(", "try_retry(")],
-    "router-noperm": [
-        Edit(RETRIES, "kUnavailable)) return RetryCause::kFinal;", "kUnavailable)) return RetryCause::kOverloaded;")
-    ],
+    "router-noauth": [Edit(READS, "upstream.has_login() && ", "")],
+    "router-noperm": [Edit(RETRIES, "kUnavailable)) return kFinal;", "kUnavailable)) return kOverloaded;")],
     "router-tenant-limit": [Edit(RETRIES, "is_exceeded_limit(reason)", "reason.empty()")],
-    "router-node-id": [Edit("router/nodes/link.cc", "  FSTORE_CO_RETURN_IF_ERROR(reply);", "")],
+    "router-node-id": [
+        Edit(
+            "router/nodes/link.cc",
+            "  FSTORE_CO_RETURN_IF_ERROR(reply);",
+            'if (!reply && !reply.error().message.starts_with("the node replied")) FSTORE_CO_RETURN_IF_ERROR(reply);',
+        )
+    ],
     "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
     "router-database-id": [Edit(TRUST, "report.database_id != database_id_", "report.database_id.empty()")],
     "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
     "router-total-buffer": [Edit(SESSION, "(buffers.can_grow(*this) && unsent_bytes_", "(unsent_bytes_")],
-    "router-oldest-reply": [
-        Edit(SESSION, "is_next ? admits_next_reply : admits_later_replies", "admits_later_replies")
-    ],
-    "router-budget": [Edit(RETRIES, "state.is_isolated || state.has_budget", "true")],
+    "router-oldest-reply": [Edit(SESSION, "is_next ? admits_next_reply :", "is_next ? admits_later_replies :")],
+    "router-budget": [Edit(RETRIES, "!budget.has_tokens(static_cast<double>(read_count))", "read_count == 0")],
 }
 
 

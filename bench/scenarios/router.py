@@ -150,7 +150,7 @@ def measure_proxied_workload(system: System, options: Options) -> Metrics:
     metrics: Metrics = {}
 
     def count_connections(_interval: Metrics) -> None:
-        metrics.setdefault("upstream_connections", count_upstream_connections(system))
+        metrics.setdefault("upstream_connections", count_upstream_connections(require_fstore(system)))
 
     metrics |= measure_workload(system, options | {"report-interval": system.settings.seconds - 1}, count_connections)
     return metrics | {"router_counters": dict(fetch_router_counters(system) - first_counters) if has_router else None}
@@ -323,7 +323,10 @@ HALF_FLEET = Scenario(
     "half of the followers are killed at 80% of the fleet's capacity",
     measure_half_fleet,
     ["follower_capacity_per_s", "served_percent", "served_p99_ms", "refusal_p99_ms", "send_delay_p99_ms"],
-    SMALL_FLEET | {"paths": ["router"], "followers": 4},
+    # A second CPU keeps a follower's other threads from delaying its one reader.
+    SMALL_FLEET
+    | {"paths": ["router"], "followers": 4, "follower_cpus": 2, "primary_cpus": 2}
+    | {"follower_option": [("threads", 1)], "primary_option": [("threads", 1), ("memory-cache", "64MiB")]},
 )
 LOGINS = Scenario(
     "2,000 users with TLS, on open connections and with 20,000 new ones a second",

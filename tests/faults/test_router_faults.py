@@ -127,16 +127,18 @@ def test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_prima
     assert time.monotonic() - failure_time < 4, reply
 
 
-@pytest.mark.xfail(reason="a transfer that makes progress is not interrupted", strict=False)
-def test_write_on_a_slow_link_is_answered_within_four_seconds_of_the_failure_of_the_primary(cluster):
+def test_write_on_a_slow_link_is_refused_at_the_deadline_of_a_failover(cluster):
     primary = cluster.start_primary()
     successor = cluster.start_follower(promotable=True, use_proxies=True, memory_cache="1GiB")
     router = start_router(cluster)
     client = router.connect()
     client.write("TABLE.CREATE", "t")
     successor.peer_proxy.limit_requests(12 << 20)
+    successor.pause()
     primary.kill()
-    failure_time = time.monotonic()
-    router.wait_for_info(has_primary=0)
-    reply = client.call("ROW.PUT", "t", *(field for key in range(4) for field in (key, bytes(14 << 20))))
-    assert time.monotonic() - failure_time < 4, reply
+    client.send("ROW.PUT", "t", *(field for key in range(4) for field in (key, bytes(14 << 20))))
+    router.wait_for_info(writes_total=2)
+    successor.resume()
+    assert get_error_code(client.receive()) == "UNAVAILABLE"
+    router.wait_for_info(has_primary=1)
+    assert client.read_latest("ROW.GET", "t", 0) is None

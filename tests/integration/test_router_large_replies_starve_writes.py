@@ -14,7 +14,6 @@ VALUE_BYTES = 15 << 20
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(raises=AssertionError, reason="unread replies fill the client buffers of the primary")
 def test_large_reads_and_writes_finish(cluster):
     primary = cluster.start_primary(memory_cache="1GiB")
     for _ in range(2):

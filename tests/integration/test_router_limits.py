@@ -11,6 +11,7 @@ from harness.waiting import wait_until
 
 MIB = 1 << 20
 MAX_REQUEST_BYTES = 64 * MIB
+MAX_ARGUMENT_COUNT = 1 << 22
 
 
 def test_read_at_the_request_limit_is_served(cluster):
@@ -25,6 +26,15 @@ def test_read_at_the_request_limit_is_served(cluster):
     assert len(encode_command(command)) == MAX_REQUEST_BYTES
     client.write("ROW.PUT", "t", command[3], "value")
     assert client.read(*command).result[0] == b"value"
+
+
+def test_read_at_the_argument_limit_is_served(cluster):
+    cluster.start_primary()
+    client = start_router(cluster).connect()
+    key_count = MAX_ARGUMENT_COUNT // 2 - 1
+    header = b"*%d\r\n$8\r\nROW.MGET\r\n$7\r\n%d\r\n" % (MAX_ARGUMENT_COUNT, key_count)
+    client.socket.sendall(header + b"$1\r\nt\r\n$1\r\nk\r\n" * key_count)
+    assert get_error_code(client.receive()) == "NOTABLE"
 
 
 def test_transaction_over_the_operation_limit_gets_an_error_that_names_it(cluster):

@@ -1,8 +1,13 @@
 """A changed password hash ends the logins of the router's pooled connections."""
 
+import select
+import socket
+from contextlib import ExitStack
+
 import pytest
 
-from harness.client import get_error_code
+from harness.client import Client, encode_command, get_error_code
+from harness.ports import LOOPBACK
 from harness.router import spawn_router
 from harness.security import DEFAULT_USERS, SecureCluster, format_user_line, get_password, wait_for_log
 from harness.waiting import wait_until
@@ -127,3 +132,26 @@ def test_switchover_fails_no_write_of_users_with_chosen_passwords(cluster, is_su
     for client in clients:
         client.send("ROW.PUT", "t", "key", "value")
     assert {get_error_code(client.receive()) for client in clients} == {None}
+
+
+def test_wrong_passwords_of_another_host_do_not_block_a_first_login(cluster):
+    secure = SecureCluster(cluster)
+    secure.user_lines["shop1"] = format_user_line("shop1", "write=shop1:*", log2_cost=15)
+    secure.write_users_file()
+    cluster.start_store()
+    primary = cluster.spawn_node("primary", users_file=secure.users_path, threads=1)
+    router = spawn_router(cluster, [primary.address], **secure.get_client_options("node") | {"tls_ca": False})
+    wait_until(lambda: router.connect().call("AUTH", "admin", get_password("admin")) == "OK", "the router serves")
+    with ExitStack() as resources:
+        connections = [
+            resources.enter_context(socket.create_connection((LOOPBACK, router.port), 30, ("127.0.0.2", 0)))
+            for _ in range(199)
+        ]
+        for index, connection in enumerate(connections):
+            connection.sendall(encode_command(["AUTH", f"shop{2 + index}", f"wrong-{index}"]))
+        while connections:  # Until the queue is full.
+            connection = select.select(connections, [], [], 30)[0][0]
+            connections.remove(connection)
+            if connection.recv(100).startswith(b"-UNAVAILABLE"):
+                break
+        assert resources.enter_context(Client(router.port)).call("AUTH", "shop1", get_password("shop1")) == "OK"

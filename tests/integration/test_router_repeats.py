@@ -2,15 +2,12 @@
 
 import threading
 
-import pytest
-
 from harness.client import get_error_code
 from harness.router import start_router
 
 TENANT_COUNT = 1000
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a node charges a tenant for each attempt of a routed read")
 def test_tenant_below_its_read_limit_is_served(cluster):
     tenants_path = cluster.directory / "tenants"
     tenants_path.write_text("* reads=25\n")

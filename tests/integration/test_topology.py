@@ -41,6 +41,7 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
         "snapshot_timeout_ms": 30_000,
         "primary_id": primary_id,
         "primary_address": primary.address.encode(),
+        "cache_only_ids": [],
         "followers": [],
     }
     host = LOOPBACK.encode()

@@ -25,7 +25,16 @@ using ClassDurations = std::array<Duration, kTimedClassCount>;
 inline constexpr ClassDurations kInitialLatencies = {500us, 500us, 10ms, 50ms};
 
 // Reads go to the nodes of the first rank that has any.
-enum class Rank : uint8_t { kLocalFollower, kRemoteFollower, kPrimary, kUnready, kLagging, kEjected, kUnusable };
+enum class Rank : uint8_t {
+  kLocalFollower,
+  kRemoteFollower,
+  kPrimary,
+  kUnready,
+  kUnreadyPrimary,
+  kLagging,
+  kEjected,
+  kUnusable
+};
 
 // A set of backends. Beyond 64 of them it has false positives, which only exclude a candidate.
 using BackendMask = uint64_t;
@@ -43,11 +52,6 @@ struct Backend : std::enable_shared_from_this<Backend> {
   Position position = 0;         // The node has at least this one.
   ConcurrencyLimit limit;
   TimePoint receive_time = kDistantPast;
-  TimePoint overload_time = kDistantPast;      // Of the last read that it refused for overload.
-  TimePoint backlog_time = kDistantPast;       // Of the last read that it answered from a backlog.
-  TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
-  // By LatencyClass: when a stream to it was last found stalled on such a read.
-  std::array<TimePoint, kTimedClassCount> stall_times = {kDistantPast, kDistantPast, kDistantPast, kDistantPast};
 
   // Maintained by the Balancer:
   Rank rank = Rank::kUnusable;

@@ -22,6 +22,9 @@ constexpr double kMinWeight = 1.0 / 256;
 // has a tenth of its reads after 1 s, and most of them after 3 s.
 constexpr Duration kSlowStartTime = 1s;
 constexpr double kInitialWeight = 1.0 / 48;
+// While several and over a third of the followers are warming, the ready ones could not serve all reads. The others
+// then count as ready from this warm_percent on.
+constexpr int64_t kMinWarmPercent = 50;
 constexpr double kSlowWeightRatio = 1.0 / 32;
 
 constexpr double kFirstNodePreference = 32;
@@ -40,11 +43,16 @@ uint64_t get_rendezvous_score(const Backend& node, Affinity affinity) {
 
 bool is_local(const Backend& node, const std::string& zone) { return zone.empty() || node.report.zone == zone; }
 
-Rank get_rank(const Backend& node, const std::string& zone, Duration min_staleness) {
+bool is_warming(const Backend& node) {
+  return !node.report.is_ready && !node.report.is_draining && !node.report.is_primary;
+}
+
+Rank get_rank(const Backend& node, const std::string& zone, Duration min_staleness, bool is_fleet_warming) {
   if (!node.is_usable() || !node.report.is_serving) return Rank::kUnusable;
   if (node.is_ejected) return Rank::kEjected;
   if (node.report.staleness - min_staleness > kMaxLag) return Rank::kLagging;
-  if (!node.report.is_ready) return Rank::kUnready;
+  const bool is_warm_enough = is_fleet_warming && is_warming(node) && node.report.warm_percent >= kMinWarmPercent;
+  if (!node.report.is_ready && !is_warm_enough) return node.report.is_primary ? Rank::kUnreadyPrimary : Rank::kUnready;
   if (node.report.is_primary) return Rank::kPrimary;
   return is_local(node, zone) ? Rank::kLocalFollower : Rank::kRemoteFollower;
 }
@@ -61,9 +69,14 @@ double get_growth_factor(Duration elapsed_time, Duration growth_time) {
 
 void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   Duration min_staleness = Duration::max();
+  size_t follower_count = 0;
+  size_t warming_count = 0;
   for (const auto& node : backends) {
     if (!node->is_usable() || !node->report.is_serving || node->is_silent) continue;
     min_staleness = std::min(min_staleness, node->report.staleness);
+    if (node->report.is_primary || !is_local(*node, options_.zone)) continue;
+    ++follower_count;
+    if (is_warming(*node)) ++warming_count;
   }
   const Duration elapsed_time = now - std::exchange(rank_time_, now);
   usable_.clear();
@@ -73,7 +86,7 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
       const double warm_share = std::clamp(static_cast<double>(node->report.warm_percent) / 100, kInitialWeight, 1.0);
       node->max_weight = std::min(node->max_weight * get_growth_factor(elapsed_time, kSlowStartTime), warm_share);
     }
-    node->rank = get_rank(*node, options_.zone, min_staleness);
+    node->rank = get_rank(*node, options_.zone, min_staleness, warming_count > 1 && 3 * warming_count > follower_count);
     best_rank_ = std::min(best_rank_, node->rank);
     if (node->rank != Rank::kUnusable) usable_.push_back(node.get());
   }

@@ -38,6 +38,10 @@ class Balancer {
   [[nodiscard]] Backend* find_alternative(Affinity affinity, BackendMask excluded, Position position = 0) const;
   // False if new reads should avoid `node`.
   [[nodiscard]] bool is_active(const Backend& node) const { return node.rank == best_rank_ && !is_slow(node); }
+  // `node` may be null. While no node is ready, the unready followers take each other's retries.
+  [[nodiscard]] bool accepts_retry(const Backend* node) const {
+    return node != nullptr && (node->is_healthy() || (node->rank == Rank::kUnready && best_rank_ == Rank::kUnready));
+  }
   // True if `node` has far more outstanding reads than the others.
   [[nodiscard]] bool is_overloaded(const Backend& node) const;
 

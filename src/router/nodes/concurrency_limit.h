@@ -19,16 +19,25 @@ class ConcurrencyLimit {
   // `delay` is the latency of a short read beyond the round trip, or 0 if the node has idle time.
   void record_reply(Duration delay, size_t outstanding_count, TimePoint now) {
     min_delay_ = std::min(min_delay_, delay);
-    if (now - interval_start_time_ < kInterval) return;
+    const bool has_backlog = now - backlog_time_ < kBacklogLifetime;
+    if (now - interval_start_time_ < (has_backlog ? kBacklogInterval : kInterval)) return;
     interval_start_time_ = now;
     if (std::exchange(min_delay_, Duration::max()) > kTargetDelay) {
       limit_ = std::max(kMinLimit, std::min(limit_, outstanding_count) * 3 / 4);
       queue_time_ = now;
-    } else if (now - queue_time_ > kLimitLifetime) {
+    } else if (now - queue_time_ > kLimitLifetime && !has_backlog) {
       limit_ = SIZE_MAX;
     } else if (2 * outstanding_count >= limit_) {  // A limit that was not tried would admit a burst.
-      limit_ += 1 + limit_ / 8;
+      limit_ += 1 + limit_ / (has_backlog ? 32 : 8);
     }
+  }
+
+  // For a short read of a client that keeps sending. A backlog behind a disk, a peer or the store leaves the node idle
+  // time, but no network is this slow. Reads that were sent before the last reduction do not show its effect.
+  void record_open_loop_reply(TimePoint send_time, size_t outstanding_count, TimePoint now) {
+    if (now - send_time < kBacklogDelay || send_time < backlog_time_) return;
+    limit_ = std::max(kMinLimit, outstanding_count / static_cast<size_t>((now - send_time) / kBacklogTarget));
+    backlog_time_ = now;
   }
 
  private:
@@ -36,10 +45,16 @@ class ConcurrencyLimit {
   static constexpr Duration kTargetDelay = 1500us;
   static constexpr size_t kMinLimit = 8;
   static constexpr Duration kLimitLifetime = 1s;
+  static constexpr Duration kBacklogDelay = 1s;
+  static constexpr Duration kBacklogTarget = 250ms;
+  // After a backlog the limit grows slowly, because an excess shows only after kBacklogDelay.
+  static constexpr Duration kBacklogInterval = 100ms;
+  static constexpr Duration kBacklogLifetime = 10s;
 
   size_t limit_ = SIZE_MAX;
   Duration min_delay_ = Duration::max();
   TimePoint queue_time_ = kDistantPast;  // When a queue last stood.
+  TimePoint backlog_time_ = kDistantPast;
   TimePoint interval_start_time_ = kDistantPast;
 };
 

@@ -26,10 +26,6 @@ Link::Link(UpstreamPool& pool, Backend& node, size_t index)
   tasks_.spawn(connect());
 }
 
-Link::~Link() {
-  if (flush_timer_) pool_.executor_.cancel_timer(*flush_timer_);
-}
-
 size_t Link::get_load() const {
   const size_t request_count = upstreams_.size() - idle_upstreams_.size();
   return request_count + (output_.empty() ? kBatchingPreference : 0) + (is_late_ || !stream_ ? kUnresponsiveLoad : 0);
@@ -45,7 +41,7 @@ Task<> Link::connect() {
   stream_->set_handler(*this);
   send_ping();  // Also flushes the earlier frames.
   for (const auto& [id, upstream] : upstreams_) {
-    pool_.start_waiting(*upstream);
+    upstream->start_waiting();
     upstream->flush_output();
   }
 }
@@ -70,7 +66,7 @@ Task<Result<std::unique_ptr<Stream>>> Link::open_stream() {
   co_return channel.release_stream();
 }
 
-Upstream& Link::acquire_upstream(Account* account, Protocol protocol) {
+Upstream& Link::acquire_upstream(Account* account, Protocol protocol, Upstream::Owner& owner) {
   const StreamBinding binding{account != nullptr ? find_or_add_handle(*account) : kAnonymousHandle, protocol};
   const bool is_new = idle_upstreams_.empty();
   while (is_new && upstreams_.contains(++next_stream_id_)) {
@@ -78,20 +74,18 @@ Upstream& Link::acquire_upstream(Account* account, Protocol protocol) {
   Upstream& upstream = is_new ? *(upstreams_[next_stream_id_] = std::make_unique<Upstream>(*this, next_stream_id_))
                               : *idle_upstreams_.back();
   if (!is_new) idle_upstreams_.pop_back();
-  upstream.bind(binding.handle);
+  upstream.bind(binding.handle, owner);
   send_frame({is_new ? FrameType::kOpen : FrameType::kRebind, upstream.id_, binding.encode()});
   return upstream;
 }
 
 void Link::return_upstream(Upstream& upstream) {
-  upstream.state_hook.unlink();
   upstream.start_time_ = pool_.get_time();
   idle_upstreams_.push_back(&upstream);
 }
 
 void Link::remove_upstream(Upstream& upstream) {
   send_frame({FrameType::kClose, upstream.id_});
-  upstream.state_hook.unlink();
   if (const auto idle = std::ranges::find(idle_upstreams_, &upstream); idle != idle_upstreams_.end()) {
     idle_upstreams_.erase(idle);
   }
@@ -102,9 +96,8 @@ void Link::remove_upstream(Upstream& upstream) {
 void Link::send_frame(const Frame& frame) {
   if (is_closed_) return;
   append_frame(output_, frame);
-  if (flush_timer_ || !stream_) return;
-  flush_timer_ = pool_.executor_.start_timer(kDistantPast, [this] {
-    flush_timer_.reset();
+  if (flush_timer_.is_pending() || !stream_) return;
+  flush_timer_.start(kDistantPast, [this] {
     if (!stream_) return;
     flushed_bytes_ += output_.size();
     stream_->send_bytes(output_);

@@ -16,9 +16,6 @@ class Link final : private Stream::Handler {
  public:
   // Starts to connect. `index` tells it from the thread's other links to `node`.
   Link(UpstreamPool& pool, Backend& node, size_t index);
-  ~Link() override;
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
 
   [[nodiscard]] Backend& get_node() const { return *node_; }
   [[nodiscard]] size_t get_index() const { return index_; }
@@ -31,7 +28,7 @@ class Link final : private Stream::Handler {
   [[nodiscard]] TimePoint get_steady_time() const { return steady_time_; }
 
   // Null for `account` selects the rights of a client without a login.
-  Upstream& acquire_upstream(Account* account, Protocol protocol);
+  Upstream& acquire_upstream(Account* account, Protocol protocol, Upstream::Owner& owner);
   void remove_account(Account& account);
   void send_frame(const Frame& frame);
   // Its reader thread may be stalled, so it gets no new requests until it delivers a byte.
@@ -76,7 +73,7 @@ class Link final : private Stream::Handler {
   FrameReader reader_;
   std::string output_;
   uint64_t flushed_bytes_ = 0;
-  std::optional<TimerId> flush_timer_;
+  Timer flush_timer_;
   TimePoint receive_time_;
   TimePoint steady_time_ = kDistantPast;
   std::optional<TimePoint> ping_time_;  // Nothing has arrived since.

@@ -34,15 +34,18 @@ Task<> NodeProber::run() {
   co_await yield_to_executor();  // The observer is still adding this prober.
   while (true) {
     const Status status = co_await probe_until_failure();
-    observer_.handle_probe_failure(node_, status.error());
+    // On a congested network a probe can time out while the links deliver. The last report then stays valid.
+    const bool is_answering =
+        get_current_time() - request_time_ >= kNodeTimeout && get_current_time() - node_.receive_time < kReportInterval;
+    if (!is_answering) observer_.handle_probe_failure(node_, status.error());
     // A rejected password costs the node a hash.
     co_await sleep_for(status.error().code == ErrorCode::kPermissionDenied ? 10 * kReportInterval : kReportInterval);
   }
 }
 
 Task<Status> NodeProber::probe_until_failure() {
-  Result<std::unique_ptr<Stream>> stream =
-      co_await transport_.connect(node_.address, get_current_time() + kNodeTimeout);
+  request_time_ = get_current_time();
+  Result<std::unique_ptr<Stream>> stream = co_await transport_.connect(node_.address, request_time_ + kNodeTimeout);
   FSTORE_CO_RETURN_IF_ERROR(stream);
   CommandChannel channel(std::move(*stream), changed_);
   if (std::string login = transport_.get_login_command(); !login.empty()) {
@@ -54,7 +57,7 @@ Task<Status> NodeProber::probe_until_failure() {
     return report_time + (is_report_requested_ || node_.is_ejected ? kShortReportInterval : kReportInterval);
   };
   while (true) {
-    const TimePoint send_time = get_current_time();
+    const TimePoint send_time = request_time_ = get_current_time();
     const bool is_report_due = send_time >= get_due_time();
     if (is_report_due) is_report_requested_ = false;
     channel.send_command(is_report_due ? kTopologyCommand : kPingCommand);

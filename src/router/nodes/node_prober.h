@@ -48,6 +48,7 @@ class NodeProber {
   size_t round_trip_count_ = 0;
   Duration peak_delay_{};  // Of the recent probes that were answered after a brief pause.
   TimePoint sample_time_;
+  TimePoint request_time_;  // When the last probe or connection was started.
   Duration silence_timeout_;
   Signal changed_;
   TaskGroup tasks_;

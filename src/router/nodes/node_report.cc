@@ -68,6 +68,10 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
     if (name == "primary_address") primary_address = text;
     if (name == "followers") add_followers(value.subspan(1), report);
+    if (name != "cache_only_ids") continue;  // It follows `followers`. Those nodes serve no clients.
+    for (const client::ReplyValue& id : value.subspan(1)) {
+      std::erase_if(report.members, [&](const auto& member) { return member.id == static_cast<NodeId>(id.integer); });
+    }
   }
   if (report.node_id == 0) return make_error(ErrorCode::kUnsupported, "TOPOLOGY got the reply {}", quote_text(reply));
   // A deposed primary can have read its successor's term before it steps down.

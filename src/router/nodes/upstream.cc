@@ -7,6 +7,7 @@ namespace {
 
 // More than any node sends. The largest reply is one transaction in the change feed, with a table name in each change.
 constexpr size_t kMaxBufferedReplyBytes = kGiB;
+constexpr Duration kCheckInterval = 100ms;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 
@@ -14,7 +15,8 @@ bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyC
 
 Upstream::Upstream(Link& link, StreamId id) : link_(link), pool_(link.pool_), node_(link.get_node()), id_(id) {}
 
-void Upstream::bind(LoginHandle handle) {
+void Upstream::bind(LoginHandle handle, Owner& owner) {
+  owner_ = &owner;
   handle_ = handle;
   bind_offset_ = sent_bytes_;
   write_term.reset();
@@ -25,8 +27,35 @@ std::string& Upstream::add_attempt(const Attempt& attempt) {
   append_element(attempts_, attempt);
   attempts_.back().send_time = pool_.get_time();
   if (is_timed(attempt)) ++node_.outstanding_count;
-  if (attempts_.size() == 1) pool_.start_waiting(*this);
+  if (attempts_.size() == 1) start_waiting();
   return output_;
+}
+
+void Upstream::start_waiting() {
+  start_time_ = pool_.get_time();
+  is_late_ = false;
+  if (attempts_.empty() || !is_receiving_) return check_timer_.cancel();
+  const Attempt& first = attempts_.front();
+  schedule_check(start_time_ + (is_timed(first) ? pool_.balancer_.get_hedge_delay(first.latency_class)
+                                                : kMinStallDuration + node_.round_trip_time));
+}
+
+void Upstream::schedule_check(TimePoint time) {
+  check_timer_.start(time, [this, time] { check_progress(pool_.update_time() - time); });
+}
+
+void Upstream::check_progress(Duration pause_duration) {
+  const TimePoint now = pool_.get_time();
+  schedule_check(now + kCheckInterval);
+  // The time for which this thread was paused is no stall: replies may be waiting in its sockets.
+  if (pause_duration > kCheckInterval) start_time_ = std::min(start_time_ + pause_duration, now);
+  if (is_timed(attempts_.front()) && !std::exchange(is_late_, true)) {
+    if (was_connected() && attempts_.front().latency_class <= LatencyClass::kSmall) Balancer::penalize_node(node_);
+    pool_.directory_.suspect_silence(node_, now);
+    if (link_.get_steady_time() < start_time_) link_.record_late_reply();
+  }
+  const Duration idle_time = was_connected() ? now - start_time_ - node_.round_trip_time : Duration();
+  if (is_late_ || idle_time >= kMinStallDuration) owner_->handle_delay(*this, idle_time);
 }
 
 void Upstream::flush_output() {
@@ -60,7 +89,7 @@ void Upstream::set_receiving(bool is_receiving) {
   was_held_back_ = !is_receiving || (was_held_back_ && !attempts_.empty());
   if (std::exchange(is_receiving_, is_receiving) == is_receiving) return;
   extend_window();
-  pool_.start_waiting(*this);
+  start_waiting();
 }
 
 void Upstream::extend_window() {
@@ -69,6 +98,8 @@ void Upstream::extend_window() {
     link_.send_frame({FrameType::kWindow, id_, increment_bytes});
   }
 }
+
+void Upstream::set_client_host(std::string_view host) { link_.send_frame({FrameType::kClientHost, id_, 0, host}); }
 
 void Upstream::shorten_waits() { link_.send_frame({FrameType::kShortenWaits, id_}); }
 
@@ -87,6 +118,7 @@ void Upstream::close() {
   }
   node_.outstanding_count -= static_cast<size_t>(std::ranges::count_if(attempts_, is_timed));
   attempts_.clear();
+  check_timer_.cancel();
   if (!std::exchange(is_closed_, true)) link_.remove_upstream(*this);
 }
 
@@ -135,7 +167,7 @@ bool Upstream::receive_replies(std::string_view bytes, std::string& completed_re
     finish_attempt(reply);
   }
   // A large reply that keeps arriving is not late.
-  pool_.start_waiting(*this);
+  start_waiting();
   return true;
 }
 

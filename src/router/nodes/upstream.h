@@ -2,6 +2,7 @@
 
 #include "router/nodes/containers.h"
 #include "router/nodes/node_directory.h"
+#include "runtime/base/timer.h"
 #include "server/resp/link_frames.h"
 
 namespace fstore::router {
@@ -11,6 +12,7 @@ class UpstreamPool;
 
 // Beyond the node's round trip.
 inline constexpr Duration kMaxTransitDelay = 50ms;
+inline constexpr Duration kMinStallDuration = 250ms;
 
 // One transmission of a request.
 struct Attempt {
@@ -35,11 +37,9 @@ class Upstream {
     virtual void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) = 0;
     // Follows the replies that were received together, and progress in sending.
     virtual void resume_session() = 0;
-    // The first attempt is later than usual.
-    virtual void handle_late_reply(Upstream& /*upstream*/) {}
-    // Called periodically once the stream has transferred nothing for `idle_time`, at least 250 ms beyond the round
-    // trip. The node is working on the first attempt, or is paused.
-    virtual void handle_stall(Upstream& upstream, Duration idle_time) = 0;
+    // Called once the first attempt is later than usual, or else after kMinStallDuration, and then periodically. The
+    // stream has transferred nothing for `idle_time` beyond the round trip.
+    virtual void handle_delay(Upstream& upstream, Duration idle_time) = 0;
     // May release `upstream`, and must from Failure::kLost on. It sends no requests and releases no other upstream.
     virtual void handle_failure(Upstream& upstream, Failure failure) = 0;
   };
@@ -73,10 +73,11 @@ class Upstream {
   void flush_output();
   // While `is_receiving` is false, at most the remaining window arrives.
   void set_receiving(bool is_receiving);
+  // The node then limits wrong passwords by the host of the client, and not by that of the router.
+  void set_client_host(std::string_view host);
   // No read of this stream waits for longer than the default of WAIT from now on.
   void shorten_waits();
 
-  void set_owner(Owner& owner) { owner_ = &owner; }
   // The node holds state for the owner, so release() closes the stream.
   void prevent_reuse() { is_reusable_ = false; }
   // The owner gets no further call. The node cancels the reads that it has not answered.
@@ -85,13 +86,15 @@ class Upstream {
 
   // The argument of the last CLIENT TERM among the owner's attempts.
   std::optional<Term> write_term;
-  ListHook state_hook;  // For the UpstreamPool.
 
  private:
   friend class Link;
-  friend class UpstreamPool;
 
-  void bind(LoginHandle handle);
+  void bind(LoginHandle handle, Owner& owner);
+  // Restarts the wait for the reply to the first attempt.
+  void start_waiting();
+  void schedule_check(TimePoint time);
+  void check_progress(Duration pause_duration);
   void receive_frame(const Frame& frame);
   // Returns false if `bytes` violate the protocol. `completed_reply` gets the storage of a reply that began earlier.
   bool receive_replies(std::string_view bytes, std::string& completed_reply);
@@ -109,6 +112,7 @@ class Upstream {
   Owner* owner_ = nullptr;
   boost::circular_buffer<Attempt> attempts_;
   TimePoint start_time_;  // When the stream last transferred bytes, got its first attempt or became idle.
+  Timer check_timer_;
   TimePoint receive_time_ = kDistantPast;
   TimePoint gap_end_time_ = kDistantPast;  // When bytes last arrived after a gap.
   ReceiveWindow window_;

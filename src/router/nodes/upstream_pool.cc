@@ -6,22 +6,13 @@ namespace {
 // A thread opens a further link, to another reader of the node, while each of its links has more than this load.
 constexpr size_t kMaxLinkLoad = 20;
 constexpr size_t kMaxLinkCount = 16;
-constexpr Duration kMinCheckInterval = 200us;
 constexpr Duration kPeriod = 100ms;
-constexpr Duration kMinStallDuration = 250ms;
 constexpr Duration kAccountCheckInterval = 1s;
 constexpr Duration kAccountTimeout = 60s;
 // A node that has rejected a login gets no reads of that account for this long, if there is another.
 constexpr Duration kLoginRetryInterval = 5s;
 
-// A callback can move or close any element of `elements`.
-template <typename Range>
-auto list_pointers(Range& elements) {
-  std::vector<decltype(&*elements.begin())> pointers;
-  for (auto& element : elements) pointers.push_back(&element);
-  return pointers;
-}
-
+// A callback can close any of `links`.
 std::vector<Link*> list_links(const std::vector<std::unique_ptr<Link>>& links) {
   std::vector<Link*> pointers(links.size());
   std::ranges::transform(links, pointers.begin(), &std::unique_ptr<Link>::get);
@@ -34,11 +25,6 @@ UpstreamPool::UpstreamPool(const RoutingOptions& options, StreamTransport& trans
                            Balancer& balancer, RouterCounters& counters)
     : options_(options), transport_(transport), directory_(directory), balancer_(balancer), counters_(counters) {
   tasks_.spawn(run_periodic_work());
-}
-
-UpstreamPool::~UpstreamPool() {
-  executor_.cancel_timer(check_timer_);
-  if (cleanup_timer_) executor_.cancel_timer(*cleanup_timer_);
 }
 
 std::shared_ptr<Account> UpstreamPool::get_account(const std::string& user, const std::string& password) {
@@ -73,9 +59,7 @@ void UpstreamPool::expire_accounts() {
 
 Upstream& UpstreamPool::acquire_upstream(Account* account, Protocol protocol, Backend& node, Upstream::Owner& owner) {
   Link* link = find_link(node);
-  Upstream& upstream = (link != nullptr ? *link : add_link(node)).acquire_upstream(account, protocol);
-  upstream.owner_ = &owner;
-  return upstream;
+  return (link != nullptr ? *link : add_link(node)).acquire_upstream(account, protocol, owner);
 }
 
 void UpstreamPool::fail_upstreams(const Backend& node, Failure failure) {
@@ -118,11 +102,7 @@ void UpstreamPool::remove_link(Link& link) {
 
 void UpstreamPool::destroy_later(std::shared_ptr<void> object) {
   closed_objects_.push_back(std::move(object));
-  if (cleanup_timer_) return;
-  cleanup_timer_ = executor_.start_timer(kDistantPast, [this] {
-    cleanup_timer_.reset();
-    closed_objects_.clear();
-  });
+  if (!cleanup_timer_.is_pending()) cleanup_timer_.start(kDistantPast, [this] { closed_objects_.clear(); });
 }
 
 void UpstreamPool::check_links(Backend& node) {
@@ -136,68 +116,10 @@ void UpstreamPool::check_links(Backend& node) {
   }
 }
 
-void UpstreamPool::start_waiting(Upstream& upstream) {
-  upstream.start_time_ = now_;
-  upstream.is_late_ = false;
-  upstream.state_hook.unlink();
-  if (upstream.attempts_.empty() || !upstream.is_receiving_) return;
-  const LatencyClass latency_class = upstream.attempts_.front().latency_class;
-  if (latency_class == LatencyClass::kUnbounded) return unwatched_.push_back(upstream);
-  watched_.push_back(upstream);
-  schedule_check(now_ + balancer_.get_hedge_delay(latency_class));
-}
-
-void UpstreamPool::schedule_check(TimePoint time) {
-  if (time >= check_timer_.time) return;
-  executor_.cancel_timer(check_timer_);
-  check_timer_ = executor_.start_timer(time, [this] { find_late_replies(); });
-}
-
-void UpstreamPool::find_late_replies() {
-  update_time();
-  check_timer_ = {kNoDeadline};
-  TimePoint next_time = kNoDeadline;
-  UpstreamList late_upstreams;
-  for (auto entry = watched_.begin(); entry != watched_.end();) {
-    Upstream& upstream = *entry++;
-    const TimePoint time = upstream.start_time_ + balancer_.get_hedge_delay(upstream.attempts_.front().latency_class);
-    if (time > now_) {
-      next_time = std::min(next_time, time);
-    } else {
-      upstream.state_hook.unlink();
-      late_upstreams.push_back(upstream);
-    }
-  }
-  schedule_check(std::max(next_time, now_ + kMinCheckInterval));
-  while (!late_upstreams.empty()) {
-    Upstream& upstream = late_upstreams.front();
-    late_upstreams.pop_front();
-    unwatched_.push_back(upstream);
-    upstream.is_late_ = true;
-    if (upstream.was_connected() && upstream.attempts_.front().latency_class <= LatencyClass::kSmall) {
-      Balancer::penalize_node(upstream.node_);
-    }
-    directory_.suspect_silence(upstream.node_, now_);
-    if (upstream.link_.get_steady_time() < upstream.start_time_) upstream.link_.record_late_reply();
-    upstream.owner_->handle_late_reply(upstream);
-  }
-}
-
 Task<> UpstreamPool::run_periodic_work() {
   for (int64_t period_count = 0;; ++period_count) {
-    const TimePoint due_time = executor_.get_time() + kPeriod;
-    co_await sleep_until(due_time);
-    // The time for which this thread was paused is no stall: replies may be waiting in its sockets.
-    const Duration delay = update_time() - due_time;
-    for (Upstream* upstream : list_pointers(unwatched_)) {
-      if (delay > kPeriod) upstream->start_time_ = std::min(upstream->start_time_ + delay, now_);
-      const Duration idle_time = now_ - upstream->start_time_ - upstream->node_.round_trip_time;
-      if (upstream->owner_ != nullptr && upstream->was_connected() && idle_time >= kMinStallDuration) {
-        upstream->owner_->handle_stall(*upstream, idle_time);
-      }
-      // The budget may have had no token when the reply became late.
-      if (upstream->is_late_ && upstream->owner_ != nullptr) upstream->owner_->handle_late_reply(*upstream);
-    }
+    co_await sleep_for(kPeriod);
+    update_time();
     for (const auto& node : directory_.get_backends()) check_links(*node);
     if (period_count % (kAccountCheckInterval / kPeriod) == 0) expire_accounts();
   }

@@ -4,7 +4,7 @@
 
 namespace fstore::router {
 
-// The links of one router thread to the nodes, and the accounts that they use. It notices late replies.
+// The links of one router thread to the nodes, and the accounts that they use.
 class UpstreamPool {
  public:
   // To each node, so that a stalled reader thread or a lost connection leaves another.
@@ -13,9 +13,6 @@ class UpstreamPool {
   // Starts on the current executor.
   UpstreamPool(const RoutingOptions& options, StreamTransport& transport, NodeDirectory& directory, Balancer& balancer,
                RouterCounters& counters);
-  ~UpstreamPool();
-  UpstreamPool(const UpstreamPool&) = delete;
-  UpstreamPool& operator=(const UpstreamPool&) = delete;
 
   // The clock is read once for each event.
   TimePoint update_time() { return now_ = executor_.get_time(); }
@@ -38,7 +35,6 @@ class UpstreamPool {
  private:
   friend class Link;
   friend class Upstream;
-  using UpstreamList = IntrusiveList<Upstream, &Upstream::state_hook>;
   using Links = std::vector<std::unique_ptr<Link>>;
 
   Links& get_links(const Backend& node);
@@ -50,10 +46,6 @@ class UpstreamPool {
   void destroy_later(std::shared_ptr<void> object);
   void record_rejection(Account& account, const Backend& node);
 
-  // Restarts the wait for the reply to the first attempt.
-  void start_waiting(Upstream& upstream);
-  void schedule_check(TimePoint time);
-  void find_late_replies();
   Task<> run_periodic_work();
   void check_links(Backend& node);
   void expire_accounts();
@@ -71,12 +63,9 @@ class UpstreamPool {
   uint64_t next_account_id_ = 0;
   bool has_rejection_ = false;
 
-  UpstreamList watched_;     // The first attempt can become late.
-  UpstreamList unwatched_;   // It is late already, or cannot be.
   std::deque<Links> links_;  // By Backend::index.
   std::vector<std::shared_ptr<void>> closed_objects_;
-  TimerId check_timer_{kNoDeadline};
-  std::optional<TimerId> cleanup_timer_;
+  Timer cleanup_timer_;
   TaskGroup tasks_;
 };
 

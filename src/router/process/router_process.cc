@@ -12,20 +12,11 @@ constexpr Duration kForwardingTimeout = 7s;
 // For the writes in flight after that. Above the default of --write-timeout.
 constexpr Duration kReplyFlushTimeout = 12s;
 constexpr Duration kDrainCheckInterval = 2ms;
-constexpr Duration kUtilizationWindow = 50ms;
-constexpr double kMaxUtilization = 2.0 / 3;
 
-// The moving average changes with each round, so a thread divides as many pipelines as keep it at kMaxUtilization.
-void report_saturation(EventLoop& loop, Router& router) {
-  loop.observe_polls([&loop, &router, start_time = loop.get_time(), start_wait_time = Duration(),
-                      utilization = 0.0](TimePoint now) mutable {
-    using Seconds = std::chrono::duration<double>;
-    const Duration wait_time = loop.get_wait_time(now);
-    const Seconds elapsed_time = now - std::exchange(start_time, now);
-    const Seconds busy_time = elapsed_time - (wait_time - std::exchange(start_wait_time, wait_time));
-    utilization = (utilization * kUtilizationWindow + busy_time) / (kUtilizationWindow + elapsed_time);
-    router.set_saturated(utilization > kMaxUtilization);
-    router.set_turn_duration(duration_cast<Duration>(busy_time));
+void report_turn_durations(EventLoop& loop, Router& router) {
+  loop.observe_polls([&loop, &router, start_busy_time = loop.get_time()](TimePoint now) mutable {
+    const TimePoint busy_time = now - loop.get_wait_time(now);
+    router.set_turn_duration(busy_time - std::exchange(start_busy_time, busy_time));
   });
 }
 
@@ -50,7 +41,7 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
     const Executor::Scope scope(loop);
     ++thread_options.routing.random_seed;
     thread_options.routing.is_first_thread = routers_.empty();
-    report_saturation(loop, routers_.emplace_back(thread_options, state_, connector_));
+    report_turn_durations(loop, routers_.emplace_back(thread_options, state_, connector_));
   }
   listener_.emplace(std::move(listener), control_loop_,
                     Listener::Options{options.thread_count, max_client_count, &security, options.router.auth_timeout,

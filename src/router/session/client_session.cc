@@ -30,13 +30,7 @@ ClientSession::ClientSession(RouterContext& router_context, Owner& owner, std::u
     : SessionState(router_context), owner_(owner), stream_(std::move(stream)) {
   stream_->set_handler(*this);
   client_entry->set_descriptor(stream_->get_descriptor());
-  if (!dispatcher_.is_authenticated()) set_close_timer(context.options.auth_timeout);
-}
-
-ClientSession::~ClientSession() {
-  client_entry->set_descriptor(-1);
-  set_close_timer(std::nullopt);
-  if (partial_command_timer_) context.executor.cancel_timer(*partial_command_timer_);
+  update_login_timer();
 }
 
 void ClientSession::receive_bytes(std::string_view bytes) {
@@ -97,9 +91,7 @@ void ClientSession::advance() {
   if (!has_more_requests && pipeline.is_empty() && unsent_bytes_ == 0) return finish_session();
   update_flow_control();
   if ((!had_capacity && has_capacity()) || (had_output_backlog && !has_output_backlog())) schedule_advance();
-  if (dispatcher_.is_authenticated() == close_timer_.has_value()) {
-    set_close_timer(close_timer_ ? std::nullopt : std::optional(context.options.auth_timeout));
-  }
+  update_login_timer();
 }
 
 bool ClientSession::start_requests() {
@@ -117,11 +109,7 @@ void ClientSession::answer_queued_commands() {
   if (!context.buffers.can_grow(*this)) return;  // The rest may be waiting in the socket.
   const TimePoint deadline = client_entry->get_activity_time() + kPartialCommandTimeout;
   if (context.get_time() >= deadline) return dispatcher_.answer_queued_commands();
-  if (partial_command_timer_) return;
-  partial_command_timer_ = context.executor.start_timer(deadline, [this] {
-    partial_command_timer_.reset();
-    schedule_advance();
-  });
+  partial_command_timer_.start(deadline, [this] { schedule_advance(); });
 }
 
 bool ClientSession::start_next_request() {
@@ -139,13 +127,12 @@ bool ClientSession::start_next_request() {
   if (is_input_incomplete_) return false;
   const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
   if (parsed.outcome == Outcome::kRequest) {
-    const size_t following_count = bytes.size() / parsed.byte_count - 1;
     Request request(context.arguments, arrival_time);
     if (request.call_database)
       request = {
           {ErrorCode::kInvalidArgument, "STRING.CALL applies to one node, and this is a router"}, false, arrival_time};
     needs_turn_ = !context.buffers.can_grow(*this) && !is_small_write(request, parsed.byte_count);
-    is_next_request_held_ = !needs_turn_ && !dispatcher_.try_start_request(request, following_count);
+    is_next_request_held_ = !needs_turn_ && !dispatcher_.try_start_request(request);
     parser_.release_memory();
     if (context.arguments.capacity() > kMaxRetainedArgumentCount) context.arguments = std::vector<std::string_view>();
     if (needs_turn_ || is_next_request_held_) return false;
@@ -205,6 +192,7 @@ void ClientSession::update_flow_control() {
   // That of a write is smaller than the request that it releases, and must not be lost with its connection.
   const bool has_writes = dispatcher_.has_writes();
   const bool admits_next_reply = has_writes || (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
+  if (!admits_next_reply) dispatcher_.cancel_hedges();
   const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {
     const bool is_next = upstream.get_attempts().empty() || upstream.get_attempts().front().sequence <= first_sequence;
@@ -226,9 +214,10 @@ void ClientSession::evict_client() {
   close();
 }
 
-void ClientSession::set_close_timer(std::optional<Duration> timeout) {
-  if (close_timer_) context.executor.cancel_timer(*std::exchange(close_timer_, std::nullopt));
-  if (timeout) close_timer_ = context.executor.start_timer(context.executor.get_time() + *timeout, [this] { close(); });
+void ClientSession::update_login_timer() {
+  if (dispatcher_.is_authenticated()) return close_timer_.cancel();
+  if (!close_timer_.is_pending())
+    close_timer_.start(get_current_time() + context.options.auth_timeout, [this] { close(); });
 }
 
 void ClientSession::finish_session() {
@@ -243,8 +232,7 @@ void ClientSession::finish_session() {
 
 // Closes earlier once the client has stopped sending, and its kernel has all replies.
 void ClientSession::linger_until(TimePoint deadline) {
-  set_close_timer(std::nullopt);
-  close_timer_ = context.executor.start_timer(context.get_time() + kLingerTimeout, [this, deadline] {
+  close_timer_.start(context.get_time() + kLingerTimeout, [this, deadline] {
     const TimePoint now = context.upstreams.update_time();
     const bool is_sending = now - client_entry->get_activity_time() < kLingerTimeout;
     now < deadline && (is_sending || stream_->has_unacknowledged_bytes()) ? linger_until(deadline) : close();
@@ -254,7 +242,7 @@ void ClientSession::linger_until(TimePoint deadline) {
 void ClientSession::close() {
   client_entry->set_descriptor(-1);
   stream_.reset();
-  set_close_timer(std::nullopt);
+  close_timer_.cancel();
   dispatcher_.close_upstreams();
   context.buffers.set_byte_count(*this, 0, true, context.get_time());
   owner_.remove_session(*this);

@@ -19,7 +19,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   };
 
   ClientSession(RouterContext& router_context, Owner& owner, std::unique_ptr<Stream> stream);
-  ~ClientSession() override;
+  ~ClientSession() override { client_entry->set_descriptor(-1); }
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
 
@@ -55,7 +55,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   [[nodiscard]] bool is_small_write(const Request& request, size_t byte_count) const;
   [[nodiscard]] bool needs_input() const;
   void update_flow_control();
-  void set_close_timer(std::optional<Duration> timeout);
+  void update_login_timer();
   void finish_session();
   void linger_until(TimePoint deadline);
   void close();
@@ -74,8 +74,8 @@ class ClientSession final : public SessionState, private Stream::Handler {
   bool is_input_closed_ = false;
   bool has_peer_closed_ = false;
   bool is_lingering_ = false;
-  std::optional<TimerId> close_timer_;
-  std::optional<TimerId> partial_command_timer_;
+  Timer close_timer_;
+  Timer partial_command_timer_;
 };
 
 }  // namespace fstore::router

@@ -22,11 +22,7 @@ CommandDispatcher::CommandDispatcher(SessionState& session)
   publish_names();
 }
 
-bool CommandDispatcher::try_start_request(const Request& request, size_t following_count) {
-  if (prerequisite_error_ && !prerequisite_error_->empty()) {
-    pipeline_.add_local_reply(*std::exchange(prerequisite_error_, std::nullopt));
-    return true;
-  }
+bool CommandDispatcher::try_start_request(const Request& request) {
   if (transaction_) return try_continue_transaction(request);
   if (request.command == nullptr) return try_execute_locally(request);
   const Command& command = *request.command;
@@ -34,9 +30,9 @@ bool CommandDispatcher::try_start_request(const Request& request, size_t followi
     pipeline_.add_local_reply(kNoAuthReply);
     return true;
   }
-  if (command.is_string_command() && snapshot_.is_in_snapshot()) return try_execute_locally(request);
-  if (request.is_valid_read()) return try_start_read(request, following_count);
-  if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
+  if (command.is_string_command() && reads_.get_pinned_position()) return try_execute_locally(request);
+  if (request.is_valid_read()) return try_start_read(request);
+  if (command.group == CommandGroup::kWrite && !reads_.get_pinned_position()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
   if (is_diagnostic_command(command, request.arguments)) return try_start_diagnostic_command(request);
   if (command.id == CommandId::kLogWait) return try_start_log_wait(request);
@@ -56,30 +52,18 @@ RoutedRequest* CommandDispatcher::try_add_request(RequestType type, TimePoint ar
   return &pipeline_.add_request(type, arrival_time);
 }
 
-bool CommandDispatcher::try_start_read(const Request& request, size_t following_count) {
-  const auto error = check_snapshot_name(request.read, client_, snapshot_.get_pinned_position());
-  const bool is_snapshot_lost = snapshot_.is_in_snapshot() && snapshot_.get_upstream() == nullptr;
-  if ((error || is_snapshot_lost) && !try_recheck_login(request.read.arrival_time)) return false;
+bool CommandDispatcher::try_start_read(const Request& request) {
+  const auto error = check_snapshot_name(request.read, client_, reads_.get_pinned_position());
+  if ((error || reads_.is_snapshot_lost()) && !try_check_login(request.read.arrival_time)) return false;
   if (error) {
     reject_request(error->reason, error->code);
     return true;
   }
-  const RequestType type = snapshot_.is_in_snapshot()                         ? RequestType::kPinnedRead
+  const RequestType type = reads_.get_pinned_position()                       ? RequestType::kPinnedRead
                            : request.command->id == CommandId::kSnapshotBegin ? RequestType::kSnapshotBegin
                                                                               : RequestType::kRead;
-  const ReadOptions& options = request.read.options;
-  const bool is_pinned = type == RequestType::kPinnedRead;
-  const bool can_wait = options.max_staleness || options.is_latest || options.has_barrier;
-  const bool is_verbatim = (is_pinned && !can_wait) ||
-                           (request.command->id == CommandId::kRowMultiGet && !has_room_for_options(request.arguments));
-  if (is_verbatim && !is_pinned && !std::exchange(prerequisite_error_, std::nullopt) &&
-      reads_.requires_barrier(options)) {
-    if (pipeline_.is_empty()) pass_barrier(request.read);
-    return false;
-  }
   RoutedRequest* read = try_add_request(type, request.read.arrival_time);
   if (read == nullptr) return false;
-  read->is_verbatim = is_verbatim;
   if (request.is_string_command()) {
     read->call_database = client_.database;
     store_string_read(request.arguments, request.read, user_, session_.context.affinities, *read);
@@ -88,30 +72,20 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
     add_read_tenants(request.read, get_tenant_rule(), read->tenants);
   }
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
-  is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
+  reads_.forward_request(*read);
   pipeline_.update_memory(*read);
   return true;
 }
 
-bool CommandDispatcher::try_recheck_login(TimePoint arrival_time) {
+bool CommandDispatcher::try_check_login(TimePoint arrival_time) {
   const RouterContext& context = session_.context;
-  if (!context.options.requires_login || arrival_time <= login_check_time_ || !context.balancer.has_usable_node()) {
-    return true;
-  }
+  if (!context.options.requires_login || arrival_time <= login_check_time_) return true;
+  is_login_confirmed_ = false;
+  if (!context.balancer.has_usable_node()) return true;
   if (!pipeline_.is_empty()) return false;
   login_check_time_ = std::max(arrival_time, context.get_time());
-  is_login_check_optional_ = true;
   verify_login(user_, session_.account->password, arrival_time);
   return false;
-}
-
-void CommandDispatcher::pass_barrier(const ReadRequest& read) {
-  const auto arguments = std::to_array<std::string_view>({"TABLE.LIST", "LIMIT", "1", "BARRIER"});
-  RoutedRequest& barrier = *try_add_request(RequestType::kBarrier, read.arrival_time);
-  store_read(arguments, Request(arguments, read.arrival_time).read, session_.context.affinities, barrier);
-  if (!are_waits_shortened_) barrier.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
-  reads_.forward_request(barrier);
-  pipeline_.update_memory(barrier);
 }
 
 // Also for EXEC.
@@ -154,7 +128,7 @@ bool CommandDispatcher::try_start_log_read(const Request& request) {
 
 void CommandDispatcher::deliver_log_read_reply(const RoutedRequest& request) {
   if (const std::optional<Position> cursor = find_position(request.reply)) {
-    if (!snapshot_.is_in_snapshot()) session_.position = std::max(session_.position, *cursor);
+    if (!reads_.get_pinned_position()) session_.position = std::max(session_.position, *cursor);
     session_.context.delivered_positions.record_position(request.tenants, *cursor);
   }
   pipeline_.append_output(request.reply);
@@ -191,13 +165,14 @@ void CommandDispatcher::verify_login(const std::optional<std::string>& user, std
 }
 
 bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
-  // Only a node knows whether the password has been revoked since the login.
-  if (session_.context.options.requires_login && !std::exchange(prerequisite_error_, std::nullopt)) {
-    if (pipeline_.is_empty()) verify_login(user_, session_.account->password, request.read.arrival_time);
-    return false;
+  if (!try_check_login(request.read.arrival_time)) return false;
+  if (!is_login_confirmed_) {
+    reject_request("no node has confirmed the login", "UNAVAILABLE");
+    return true;
   }
   RoutedRequest* diagnostic = try_add_request(RequestType::kDiagnostic, request.read.arrival_time);
   if (diagnostic == nullptr) return false;
+  login_check_time_ = kDistantPast;  // Each one needs its own check.
   diagnostic->state = RequestState::kSent;
   RouterContext& context = session_.context;
   Executor* executor = context.process.diagnostic_executor;
@@ -224,7 +199,7 @@ bool CommandDispatcher::try_continue_transaction(const Request& request) {
   const Command* command = request.command;
   const bool is_write = command != nullptr && command->can_be_queued();
   const Status size = is_write ? transaction_->check_size(*command, request.arguments) : Status();
-  if (is_write && size && !snapshot_.is_in_snapshot()) {
+  if (is_write && size && !reads_.get_pinned_position()) {
     transaction_->add_command(*command, request.arguments, client_.database, get_tenant_rule());
     return true;
   }
@@ -292,7 +267,7 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
   } else if (!pipeline_.is_empty()) {
     return false;
   } else if (command.id == CommandId::kSnapshotEnd) {
-    snapshot_.end_snapshot();
+    reads_.end_snapshot();
     writer.write_status("OK");
   } else if (command.id == CommandId::kInfo) {
     exempt_python_client(request.arguments, client_);
@@ -319,10 +294,7 @@ void CommandDispatcher::close_session(std::string_view error) {
 }
 
 void CommandDispatcher::advance_requests() {
-  if (session_.context.is_stopping) {
-    reads_.close_upstreams();
-    snapshot_.close_upstream();
-  }
+  if (session_.context.is_stopping) reads_.close_upstreams();
   if (type_ == RequestType::kWrite || writes_.get_upstream() != nullptr) writes_.forward_writes();
   reads_.forward_unsent_requests();
   while (!pipeline_.is_empty() && try_deliver_reply(*pipeline_.get_requests().front())) {
@@ -344,17 +316,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kSnapshotBegin:
     case RequestType::kRead:
     case RequestType::kPinnedRead:
-      if (!reads_.prepare_held_reply(request)) return false;
-      if (request.type == RequestType::kSnapshotBegin && request.position) {
-        snapshot_.begin_snapshot(*request.position, reads_.take_pinned_upstream());
-        if (are_waits_shortened_) shorten_waits();
-      }
-      reads_.deliver_held_reply(request);
-      return true;
-    case RequestType::kBarrier:
-      if (request.position) reads_.record_position(request);
-      prerequisite_error_ = request.position ? "" : request.reply;
-      break;
+      return reads_.try_deliver_held_reply(request);
     case RequestType::kWrite:
       writes_.deliver_held_reply(request);
       return true;
@@ -378,20 +340,16 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
 
 void CommandDispatcher::finish_login(RoutedRequest& request) {
   const std::unique_ptr<LoginRequest> login = std::move(pending_login_);
-  if (!login) {  // It precedes a request that the router answers itself.
-    if (!std::exchange(is_login_check_optional_, false)) {
-      prerequisite_error_ = is_error(request.reply) ? request.reply : "";
-    }
-    if (!is_error(request.reply, "WRONGPASS")) return;
-    prerequisite_error_ = kNoAuthReply;
-    return end_login();
+  if (!login) {  // It is that of try_check_login().
+    is_login_confirmed_ = !is_error(request.reply);
+    if (is_error(request.reply, "WRONGPASS")) end_login();
+    return;
   }
   if (is_error(request.reply)) {
     session_.context.counters.failed_logins.increment();
     return pipeline_.append_output(request.reply);
   }
-  is_authenticated_ = true;
-  ++session_.login_count;
+  is_authenticated_ = is_login_confirmed_ = true;
   pipeline_.append_output(accept_login(*login));
 }
 
@@ -401,7 +359,7 @@ std::string CommandDispatcher::accept_login(const LoginRequest& login) {
   const std::shared_ptr<Account> account = login.password && context.options.requires_login
                                                ? context.upstreams.get_account(user_, *login.password)
                                                : session_.account;
-  if (account != session_.account || login.client.protocol != session_.protocol) snapshot_.close_upstream();
+  reads_.record_login(account == session_.account && login.client.protocol == session_.protocol);
   session_.account = account;
   session_.protocol = login.client.protocol;
   std::string reply;
@@ -423,13 +381,11 @@ void CommandDispatcher::end_rejected_login() {
 void CommandDispatcher::shorten_waits() {
   are_waits_shortened_ = true;
   reads_.shorten_waits();
-  if (Upstream* upstream = snapshot_.get_upstream()) upstream->shorten_waits();
 }
 
 void CommandDispatcher::close_upstreams() {
   reads_.close_upstreams();
   writes_.close_upstream();
-  snapshot_.close_upstream();
 }
 
 }  // namespace fstore::router

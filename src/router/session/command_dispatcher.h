@@ -2,7 +2,6 @@
 
 #include "router/session/open_transaction.h"
 #include "router/session/read_forwarder.h"
-#include "router/session/snapshot_forwarder.h"
 #include "router/session/write_forwarder.h"
 #include "server/session/connection_commands.h"
 #include "server/session/request.h"
@@ -17,9 +16,8 @@ class CommandDispatcher {
  public:
   explicit CommandDispatcher(SessionState& session);
 
-  // Returns false if `request` is to be passed again once the pipeline is empty. About `following_count` more requests
-  // have arrived.
-  [[nodiscard]] bool try_start_request(const Request& request, size_t following_count = 0);
+  // Returns false if `request` is to be passed again once the pipeline is empty.
+  [[nodiscard]] bool try_start_request(const Request& request);
   // For input that is no request. `reason` is a literal.
   void reject_input(std::string_view reason, bool closes_connection);
   // The client has sent nothing further, so it may be waiting for the replies to the commands of a transaction.
@@ -43,6 +41,7 @@ class CommandDispatcher {
   // Replies with `error`, which starts with its code.
   void close_session(std::string_view error);
   void shorten_waits();
+  void cancel_hedges() { reads_.cancel_hedges(); }
   void end_rejected_login();
   void close_upstreams();
 
@@ -50,14 +49,13 @@ class CommandDispatcher {
   void visit_upstreams(const Visitor& visit) const {
     for (Upstream* upstream : reads_.get_upstreams()) visit(*upstream);
     if (writes_.get_upstream() != nullptr) visit(*writes_.get_upstream());
-    if (snapshot_.get_upstream() != nullptr) visit(*snapshot_.get_upstream());
   }
 
  private:
   [[nodiscard]] const TenantRule& get_tenant_rule() const { return session_.context.options.routing.tenant_rule; }
   // Null if requests of another type are in progress.
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
-  bool try_start_read(const Request& request, size_t following_count);
+  bool try_start_read(const Request& request);
   bool try_start_write(const Request& request);
   bool try_start_log_wait(const Request& request);
   bool try_start_log_read(const Request& request);
@@ -66,11 +64,9 @@ class CommandDispatcher {
   // Requires an empty pipeline.
   void verify_login(const std::optional<std::string>& user, std::string_view password, TimePoint arrival_time);
   void end_login();
-  // For a read that the router refuses itself, although only a node knows whether it is due NOAUTH instead. Returns
-  // false if the read has to wait for the check. If no node answers, the login stays valid.
-  bool try_recheck_login(TimePoint arrival_time);
-  // Requires an empty pipeline.
-  void pass_barrier(const ReadRequest& read);
+  // For a request that the router answers itself, although only a node knows whether the password has been revoked.
+  // Returns false if the request has to wait for the check. If no node answers, the login stays valid.
+  bool try_check_login(TimePoint arrival_time);
   bool try_start_diagnostic_command(const Request& request);
   Task<> complete_diagnostic_command(RoutedRequest& request, Task<DiagnosticReply> task);
   void publish_names() { session_.client_entry->set_names(client_.name, user_); }
@@ -89,16 +85,13 @@ class CommandDispatcher {
   bool is_authenticated_;
   bool is_closing_ = false;
   bool are_waits_shortened_ = false;
-  bool is_login_check_optional_ = false;       // The check in progress is that of try_recheck_login().
-  TimePoint login_check_time_ = kDistantPast;  // Its last check covers the reads that had arrived by then.
+  TimePoint login_check_time_ = kDistantPast;  // The last check covers the requests that had arrived by then.
+  bool is_login_confirmed_ = true;             // By that check, or by a later login.
   ReadForwarder reads_{session_};
   WriteForwarder writes_{session_};
-  SnapshotForwarder snapshot_{session_};
   std::unique_ptr<OpenTransaction> transaction_;
   std::unique_ptr<LoginRequest> pending_login_;
   std::unique_ptr<Request> held_rejection_;  // It follows commands of a transaction that have no reply yet.
-  // The outcome of the router's own request that the held one depends on. Empty for a success.
-  std::optional<std::string> prerequisite_error_;
   ClientState client_;
   std::string user_;
   std::unique_ptr<TaskGroup> diagnostic_task_;

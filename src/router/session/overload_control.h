@@ -37,11 +37,15 @@ class OverloadControl {
     }
   }
 
+  // Refusals hide the evidence of the detector.
+  [[nodiscard]] bool is_open_loop(const Client& client) const {
+    return client.detector.is_open_loop() ||
+           (remaining_period_count_ > 0 && client.marked_overload_index == overload_index_);
+  }
   // For a read that has waited in the router for `delay`.
   bool try_admit_read(Client& client, uint64_t tenant_hash, bool is_node_full, Duration delay) {
-    if (remaining_period_count_ == 0) return true;
-    if (client.detector.is_open_loop()) client.marked_overload_index = overload_index_;
-    if (client.marked_overload_index != overload_index_) return true;
+    if (remaining_period_count_ == 0 || !is_open_loop(client)) return true;
+    client.marked_overload_index = overload_index_;
     const bool is_admitted = delay <= kMaxStartDelay && shares_.try_admit_read(tenant_hash, is_node_full);
     if (is_admitted) shares_.record_work(tenant_hash, 1, kReadWorkBytes);
     has_refused_ = has_refused_ || !is_admitted;

@@ -4,7 +4,7 @@ namespace fstore::router {
 
 RoutedRequest& Pipeline::add_request(RequestType type, TimePoint arrival_time) {
   const uint64_t sequence = get_end_sequence();
-  append_element(requests_, pool_.take_request());
+  append_element(requests_, std::make_unique<RoutedRequest>());
   RoutedRequest& request = *requests_.back();
   request.type = type;
   request.sequence = sequence;
@@ -29,7 +29,6 @@ void Pipeline::add_local_reply(std::string_view reply) {
 
 void Pipeline::remove_first_request() {
   request_bytes_ -= requests_.front()->memory_bytes;
-  pool_.return_request(std::move(requests_.front()));
   remove_first_element(requests_);
   ++first_sequence_;
   // The requests of a pipeline have left the CPU's caches while they waited, and their replies arrive together.
@@ -39,30 +38,17 @@ void Pipeline::remove_first_request() {
 }
 
 void Pipeline::append_output(std::string_view bytes) {
-  if (output_.empty()) output_.swap(pool_.spare_output);
-  if (!borrowed_output_.empty()) output_ = std::exchange(borrowed_output_, {});
+  if (output_.empty()) output_.swap(spare_output_);
   output_ += bytes;
 }
 
-void Pipeline::append_borrowed_output(std::string_view bytes) {
-  if (borrowed_output_.empty() && output_.empty()) {
-    borrowed_output_ = bytes;
-  } else if (borrowed_output_.data() + borrowed_output_.size() == bytes.data()) {
-    borrowed_output_ = {borrowed_output_.data(), borrowed_output_.size() + bytes.size()};
-  } else {
-    append_output(bytes);
-  }
-}
-
 size_t Pipeline::flush_output(Stream& stream) {
-  const std::string_view bytes = output_.empty() ? std::exchange(borrowed_output_, {}) : output_;
-  if (bytes.empty()) return 0;
-  stream.send_bytes(bytes);
-  if (!output_.empty()) {
-    clear_buffer(output_, 256 * kKiB);
-    output_.swap(pool_.spare_output);
-  }
-  return bytes.size();
+  const size_t byte_count = output_.size();
+  if (byte_count == 0) return 0;
+  stream.send_bytes(output_);
+  clear_buffer(output_, 256 * kKiB);
+  output_.swap(spare_output_);
+  return byte_count;
 }
 
 }  // namespace fstore::router

@@ -9,7 +9,8 @@ namespace fstore::router {
 // The requests of one client whose replies it has not got yet, in order, and the replies on their way to its stream.
 class Pipeline {
  public:
-  explicit Pipeline(RequestPool& pool) : pool_(pool) {}
+  // `spare_output` is empty. The pipeline takes its allocation while it collects replies.
+  explicit Pipeline(std::string& spare_output) : spare_output_(spare_output) {}
 
   [[nodiscard]] bool is_empty() const { return requests_.empty(); }
   [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
@@ -20,7 +21,7 @@ class Pipeline {
   [[nodiscard]] RoutedRequest* find_request(uint64_t sequence) const {
     return sequence < first_sequence_ ? nullptr : requests_[sequence - first_sequence_].get();
   }
-  [[nodiscard]] size_t get_output_bytes() const { return output_.size() + borrowed_output_.size(); }
+  [[nodiscard]] size_t get_output_bytes() const { return output_.size(); }
   [[nodiscard]] size_t get_memory_bytes() const { return request_bytes_ + get_output_bytes(); }
 
   // The caller then fills RoutedRequest::bytes, and calls update_memory().
@@ -32,19 +33,15 @@ class Pipeline {
   void remove_first_request();
 
   void append_output(std::string_view bytes);
-  // Avoids the copy if it can. `bytes` stays valid until flush_output().
-  void append_borrowed_output(std::string_view bytes);
   // Returns the number of bytes.
   size_t flush_output(Stream& stream);
 
  private:
-  RequestPool& pool_;
+  std::string& spare_output_;
   boost::circular_buffer<std::unique_ptr<RoutedRequest>> requests_;
   uint64_t first_sequence_ = 0;
   size_t request_bytes_ = 0;
-  // At most one of these two has bytes.
   std::string output_;
-  std::string_view borrowed_output_;
 };
 
 }  // namespace fstore::router

@@ -1,6 +1,5 @@
 #include "router/session/read_encoding.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <bit>
@@ -11,11 +10,6 @@
 
 namespace fstore::router {
 namespace {
-
-// What append_read() adds, at most, with the array header.
-constexpr size_t kMaxOptionCount = 9;
-constexpr size_t kMaxOptionBytes = 256;
-constexpr size_t kArgumentFramingBytes = 5;  // Without the digits of the length.
 
 LatencyClass get_latency_class(const ReadRequest& read) {
   if (read.type == ReadRequest::Type::kGet) return LatencyClass::kGet;
@@ -35,28 +29,7 @@ bool is_any_keyword(std::string_view text, std::initializer_list<std::string_vie
   return std::ranges::any_of(keywords, [&](std::string_view keyword) { return is_keyword(text, keyword); });
 }
 
-// Omits the options that append_read() adds, and SNAPSHOT, which the router has checked and a node of 0.4.0 rejects.
-absl::InlinedVector<std::string_view, 16> select_options(Arguments options, bool is_verbatim) {
-  absl::InlinedVector<std::string_view, 16> selected;
-  while (!options.empty()) {
-    const std::string_view name = options.front();
-    const Arguments option = options.first(is_any_keyword(name, {"LATEST", "REV", "KEYSONLY", "BARRIER"}) ? 1 : 2);
-    const bool is_replaced = !is_verbatim && is_any_keyword(name, {"AFTER", "TOKEN", "MAXSTALE", "WAIT", "BARRIER"});
-    if (!is_replaced && !is_keyword(name, "SNAPSHOT")) selected.insert(selected.end(), option.begin(), option.end());
-    options = options.subspan(option.size());
-  }
-  return selected;
-}
-
 }  // namespace
-
-bool has_room_for_options(Arguments arguments) {
-  size_t byte_count = kMaxOptionBytes;
-  for (const std::string_view argument : arguments) {
-    byte_count += kArgumentFramingBytes + fmt::format_int(argument.size()).size() + argument.size();
-  }
-  return arguments.size() + kMaxOptionCount <= kMaxArgumentCount && byte_count <= kMaxRequestBytes;
-}
 
 void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request) {
   request.options = read.options;
@@ -66,13 +39,18 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   // Any node is as good as another for a read without a table.
   request.affinity = table.empty() ? Affinity{static_cast<uint64_t>(request.arrival_time.time_since_epoch().count())}
                                    : affinities.classify_read(table);
-  const size_t options_index = find_options(arguments, read);
-  const auto options = select_options(arguments.subspan(options_index), request.is_verbatim);
-  request.argument_count = static_cast<uint32_t>(options_index + options.size());
-  if (request.is_verbatim) client::append_array_header(request.bytes, request.argument_count);
-  for (const std::string_view argument : arguments.first(options_index))
-    client::append_argument(request.bytes, argument);
-  for (const std::string_view argument : options) client::append_argument(request.bytes, argument);
+  const auto append_arguments = [&](Arguments part) {
+    request.argument_count += static_cast<uint32_t>(part.size());
+    for (const std::string_view argument : part) client::append_argument(request.bytes, argument);
+  };
+  append_arguments(arguments.first(find_options(arguments, read)));
+  for (Arguments rest = arguments.subspan(request.argument_count); !rest.empty();) {
+    const Arguments option = rest.first(is_any_keyword(rest[0], {"LATEST", "REV", "KEYSONLY", "BARRIER"}) ? 1 : 2);
+    // The router has checked SNAPSHOT, and append_read() adds the others.
+    if (!is_any_keyword(rest[0], {"SNAPSHOT", "AFTER", "TOKEN", "MAXSTALE", "WAIT", "BARRIER"}))
+      append_arguments(option);
+    rest = rest.subspan(option.size());
+  }
 }
 
 void store_string_read(Arguments arguments, const ReadRequest& read, std::string_view user,
@@ -87,17 +65,17 @@ void store_string_read(Arguments arguments, const ReadRequest& read, std::string
 }
 
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
-  if (request.call_database)
+  if (request.call_database) {
     append_call_header(request.argument_count, *request.call_database, options.wait_timeout, output);
-  if (request.is_verbatim || request.call_database) {
     output += request.bytes;
     return;
   }
   const bool has_wait = options.wait_timeout != kDefaultWaitTimeout;
-  client::append_array_header(output, request.argument_count + 2 + (options.max_staleness ? 2 : 0) +
-                                          (has_wait ? 2 : 0) + (options.token != 0 ? 2 : 0) +
-                                          (options.has_barrier ? 1 : 0));
-  client::append_argument(output.append(request.bytes).append("$5\r\nAFTER\r\n"), *options.after);
+  client::append_array_header(output, request.argument_count + (options.after ? 2 : 0) +
+                                          (options.max_staleness ? 2 : 0) + (has_wait ? 2 : 0) +
+                                          (options.token != 0 ? 2 : 0) + (options.has_barrier ? 1 : 0));
+  output += request.bytes;
+  if (options.after) client::append_argument(output.append("$5\r\nAFTER\r\n"), *options.after);
   if (options.token != 0) client::append_argument(output.append("$5\r\nTOKEN\r\n"), options.token);
   if (options.max_staleness) {
     client::append_argument(output.append("$8\r\nMAXSTALE\r\n"), to_milliseconds(*options.max_staleness));
@@ -109,8 +87,7 @@ void append_read(const RoutedRequest& request, const ReadOptions& options, std::
 SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_time, TimePoint now) {
   // The command's name, the count of ROW.MGET, and the first table and key.
   const size_t count = std::min<size_t>(request.argument_count, 4);
-  const std::string bytes = fmt::format(
-      "*{}\r\n{}", count, skip_lines(request.bytes, request.is_verbatim ? 1 : 0).substr(0, 2 * kMaxKeyBytes + kKiB));
+  const std::string bytes = fmt::format("*{}\r\n{}", count, request.bytes.substr(0, 2 * kMaxKeyBytes + kKiB));
   std::vector<std::string_view> arguments;
   RequestParser().parse_request(bytes, arguments);
   const Command& command = *find_command(arguments.front());

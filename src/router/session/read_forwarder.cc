@@ -1,84 +1,59 @@
 #include "router/session/read_forwarder.h"
 
-#include <bit>
-#include <ranges>
-
 #include "router/session/read_encoding.h"
 #include "router/session/reply_freshness.h"
 #include "router/session/string_calls.h"
 #include "runtime/base/coverage.h"
+#include "server/session/topology_reply.h"
 
 namespace fstore::router {
 namespace {
 
-// The reads of a deeper or older pipeline all go to one node.
-constexpr size_t kMaxSpreadRequestCount = 32;
-constexpr Duration kMaxSpreadAge = 10ms;
+// An older pipeline leaves a node that is busier than others.
+constexpr Duration kMaxRecentAge = 10ms;
 constexpr size_t kMaxHedgedPipelineDepth = 16;
-// Twice the default of --page-fetch-timeout.
-constexpr Duration kPageFailureDuration = 10s;
+// A short read that takes this long shows a backlog. A node has one for seconds before it refuses any read.
+constexpr Duration kBacklogLatency = 500ms;
 // A node's newest proof can be this much older than it has reported, without any failure.
 constexpr Duration kStalenessVariation = 200ms;
-// A node counts as overloaded for this long after a refusal, or after a read that took kBacklogLatency. It has a
-// backlog for seconds before it refuses any.
-constexpr Duration kOverloadDuration = 2s;
-constexpr Duration kBacklogLatency = 500ms;
-
-bool is_read(const RoutedRequest& request) {
-  return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin ||
-         request.type == RequestType::kBarrier;
-}
-
-// By how much the node is expected to beat MAXSTALE. Negative if the read may have to wait for a proof.
-Duration get_staleness_slack(const RoutedRequest& request, const Backend& node) {
-  return *request.options.max_staleness - node.report.staleness - kStalenessVariation;
-}
-
-bool is_healthy(const Backend* node) { return node != nullptr && node->is_healthy(); }
+constexpr std::string_view kExpiredReply = "-EXPIRED the router lost the snapshot's connection; send SNAPSHOT.END\r\n";
 
 }  // namespace
 
 bool ReadForwarder::can_start_read() const {
-  if (upstreams_.empty() || can_spread_reads(session_.pipeline.get_request_count() + 1)) return true;
+  if (upstreams_.empty()) return true;
   // Sending it to another node now would save one round trip, and probably cost a retry.
   if (upstreams_.size() > 1 || session_.pipeline.get_requests().back()->position) return false;
   // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
-  if (!balancer.is_active(node)) return false;
+  if (!balancer.is_active(node) && !(node.is_healthy() && balancer.is_fleet_full(context_.get_time()))) return false;
   if (is_pipeline_recent()) return true;
   if (balancer.is_overloaded(node)) return false;
   return !node.is_at_limit() || balancer.find_spare_node(context_.get_time()) == nullptr;
 }
 
-// Replies from different nodes can go backward, which is likely if one of them takes long or the position advances
-// often. Those of one stream never do.
-bool ReadForwarder::can_spread_reads(size_t request_count) const {
-  return request_count <= kMaxSpreadRequestCount && !context_.is_saturated && is_pipeline_recent() &&
-         unspread_end_sequence_ <= session_.pipeline.get_first_sequence() && context_.spread_budget.has_tokens(1);
-}
-
 bool ReadForwarder::is_pipeline_recent() const {
-  return context_.get_time() - session_.pipeline.get_requests().front()->start_time <= kMaxSpreadAge;
+  return context_.get_time() - session_.pipeline.get_requests().front()->start_time <= kMaxRecentAge;
 }
 
-void ReadForwarder::forward_request(RoutedRequest& request, size_t following_count) {
+void ReadForwarder::forward_request(RoutedRequest& request) {
   const TimePoint now = context_.get_time();
   session_.waits.start_wait(request, now);
   if (context_.is_stopping) return session_.pipeline.hold_reply(request, kStoppingReply);
-  if (is_read(request)) {
+  if (request.is_read()) {
     context_.counters.reads.increment();
-    context_.retry_budget.record_request();
-    context_.spread_budget.record_request();
+    context_.retries.budget.record_request();
   }
-  if (following_count >= kMaxSpreadRequestCount) unspread_end_sequence_ = request.sequence + 1;
-  Backend* node = upstreams_.empty() ? nullptr : &upstreams_.back()->get_node();
-  if (request.type == RequestType::kLogRead) {
-    // A consumer stays on the node that has read the log ahead for it.
-    node = context_.balancer.find_alternative(request.affinity, 0);
-  } else if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
-    node = context_.balancer.choose_node(request.affinity, now);
+  if (request.type == RequestType::kPinnedRead) {
+    if (pinned_upstream_ == nullptr) return session_.pipeline.hold_reply(request, kExpiredReply);
+    session_.waits.limit_pinned_credit(request, pinned_upstream_->get_node(), now);
+    return add_attempt(request, *pinned_upstream_);
   }
+  // A consumer of the log stays on the node that has read ahead for it.
+  Backend* node = request.type == RequestType::kLogRead ? context_.balancer.find_alternative(request.affinity, 0)
+                  : upstreams_.empty()                  ? context_.balancer.choose_node(request.affinity, now)
+                                                        : &upstreams_.back()->get_node();
   node = avoid_login_refusal(request, node);
   if (node == nullptr) {
     has_unsent_request_ = true;
@@ -102,37 +77,34 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->affinity, 0);
     node = avoid_login_refusal(*request, node);
     const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
-    if (context_.is_stopping) {
+    if (request->type == RequestType::kPinnedRead) {
+      session_.pipeline.hold_reply(*request, kExpiredReply);
+    } else if (context_.is_stopping) {
       session_.pipeline.hold_reply(*request, kStoppingReply);
     } else if (request->has_diverged && !update_tenant_position(*request)) {
       if (ReadWaits::has_wait_expired(*request, context_.get_time())) {
         session_.pipeline.hold_reply(*request, "-BEHIND no node has the position that the router has delivered\r\n");
-      } else {
-        has_unsent_request_ = true;
       }
     } else if (node != nullptr) {
       send_request(*request, *node);
     } else if (context_.get_time() >= start_time + request->options.wait_timeout) {
       session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
-    } else {
-      has_unsent_request_ = true;
     }
+    has_unsent_request_ = has_unsent_request_ || request->state == RequestState::kUnsent;
   }
   if (has_unsent_request_) session_.wait_for_node();
 }
 
-bool ReadForwarder::requires_barrier(const ReadOptions& options) const {
-  return options.has_barrier || (!has_delivered_read_ && !options.after);
-}
-
-LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, const Backend& node) const {
-  const ReadOptions& options = request.options;
-  if (options.after > node.position && options.after > context_.directory.get_highest_position()) {
+// `options` are those of the attempt.
+LatencyClass ReadForwarder::get_latency_class(const ReadOptions& options, const RoutedRequest& request,
+                                              const Backend& node) const {
+  const std::optional<Position> token = request.options.after;
+  if (pinned_position_ || (token > node.position && token > context_.directory.get_highest_position())) {
     return LatencyClass::kUnbounded;
   }
-  const bool needs_proof = options.is_latest || requires_barrier(options) ||
-                           (options.max_staleness && get_staleness_slack(request, node) < 0s);
-  return needs_proof ? LatencyClass::kProof : request.latency_class;
+  const bool may_be_stale =
+      options.max_staleness && options.max_staleness < node.report.staleness + kStalenessVariation;
+  return options.is_latest || options.has_barrier || may_be_stale ? LatencyClass::kProof : request.latency_class;
 }
 
 bool ReadForwarder::update_tenant_position(RoutedRequest& request) const {
@@ -145,8 +117,16 @@ bool ReadForwarder::update_tenant_position(RoutedRequest& request) const {
   return true;
 }
 
+// The attempts of a stream are in the session's order, so the next reply never waits behind a later one.
 void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
-  add_attempt(request, find_or_acquire_upstream(request, node));
+  for (Upstream* upstream : upstreams_) {
+    if (&upstream->get_node() == &node && find_first_needed_request(*upstream) != nullptr &&
+        !upstream->has_received_noauth() && upstream->get_attempts().back().sequence < request.sequence) {
+      return add_attempt(request, *upstream);
+    }
+  }
+  upstreams_.push_back(&context_.upstreams.acquire_upstream(get_account(request), session_.protocol, node, *this));
+  add_attempt(request, *upstreams_.back());
 }
 
 Account* ReadForwarder::get_account(const RoutedRequest& request) const {
@@ -170,52 +150,34 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
   request.state = RequestState::kSent;
   request.tried_nodes |= node.get_mask();
   ++request.attempt_count;
-  Attempt attempt{.sequence = request.sequence, .reply_count = request.reply_count};
-  if (!is_read(request)) {
+  Attempt attempt{.sequence = request.sequence, .proof_time = session_.proof_time, .reply_count = request.reply_count};
+  if (request.type == RequestType::kLogin) {
+    upstream.set_client_host(split_address(session_.client_entry->get_identity().address).first);
+  }
+  if (!request.is_read()) {
     upstream.add_attempt(attempt) += request.bytes;
     return;
   }
   ReadOptions options = request.options;
-  update_tenant_position(request);
-  const Position min_position = get_min_position(request);
-  // The node must still see a token that its history does not contain.
-  if (options.token == 0 && options.after > Position{0} && options.after < min_position) {
-    options.token = *options.after;
-  }
-  options.after = std::max(options.after.value_or(0), min_position);
-  options.has_barrier = requires_barrier(request.options);
   options.wait_timeout = ReadWaits::get_attempt_timeout(request, context_.get_time());
-  attempt.proof_time = std::max(session_.proof_time, node.report.get_proof_time());
-  attempt.latency_class = get_latency_class(request, node);
-  if (attempt.latency_class >= LatencyClass::kProof) unspread_end_sequence_ = request.sequence + 1;
+  if (request.type != RequestType::kPinnedRead) {
+    update_tenant_position(request);
+    const Position min_position = get_min_position(request);
+    // The node must still see a token that its history does not contain.
+    if (options.token == 0 && options.after < min_position) options.token = options.after.value_or(0);
+    options.has_barrier = options.has_barrier || (!has_delivered_read_ && !options.after);
+    options.after = std::max(options.after.value_or(0), min_position);
+    attempt.proof_time = std::max(attempt.proof_time, node.report.get_proof_time());
+  }
+  attempt.latency_class = get_latency_class(options, request, node);
   if (request.type == RequestType::kSnapshotBegin) upstream.prevent_reuse();
   append_read(request, options, upstream.add_attempt(attempt));
   context_.counters.read_attempts.increment();
 }
 
-// The attempts of a stream are in the session's order, so the next reply never waits behind a later one.
-Upstream& ReadForwarder::find_or_acquire_upstream(const RoutedRequest& request, Backend& node) {
-  const auto can_append = [&](const Upstream* upstream) {
-    return &upstream->get_node() == &node && has_needed_attempt(*upstream) && !upstream->has_received_noauth() &&
-           upstream->get_attempts().back().sequence < request.sequence;
-  };
-  if (auto* entry = std::ranges::find_if(upstreams_, can_append); entry != upstreams_.end()) return **entry;
-  return acquire_upstream(request, node);
-}
-
-Upstream& ReadForwarder::acquire_upstream(const RoutedRequest& request, Backend& node) {
-  return *upstreams_.emplace_back(
-      &context_.upstreams.acquire_upstream(get_account(request), session_.protocol, node, *this));
-}
-
 bool ReadForwarder::needs_reply(const Attempt& attempt) const {
   const RoutedRequest* request = session_.pipeline.find_request(attempt.sequence);
   return request != nullptr && request->state != RequestState::kAnswered;
-}
-
-bool ReadForwarder::has_needed_attempt(const Upstream& upstream) const {
-  return std::ranges::any_of(std::views::reverse(upstream.get_attempts()),
-                             [this](const Attempt& attempt) { return needs_reply(attempt); });
 }
 
 RoutedRequest* ReadForwarder::find_first_needed_request(const Upstream& upstream) const {
@@ -237,40 +199,38 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     has_unsent_request_ = true;
     return;
   }
-  if (!is_read(*request)) return session_.pipeline.hold_reply(*request, reply);
+  if (!request->is_read()) return session_.pipeline.hold_reply(*request, reply);
 
   Backend& node = upstream.get_node();
-  if (context_.get_time() - request->start_time > kBacklogLatency + node.round_trip_time &&
-      attempt.latency_class <= LatencyClass::kSmall && std::has_single_bit(request->tried_nodes)) {
-    node.backlog_time = context_.get_time();
+  if (attempt.latency_class <= LatencyClass::kSmall &&
+      context_.get_time() - attempt.send_time > kBacklogLatency + node.round_trip_time) {
+    context_.retries.record_failure(node, RetryCause::kLate, context_.get_time());
+    if (context_.overload.is_open_loop(session_.admission)) {
+      node.limit.record_open_loop_reply(attempt.send_time + node.round_trip_time, node.outstanding_count,
+                                        context_.get_time());
+    }
   }
   request->position = find_position(reply);
   if (request->call_database) reply = unwrap_call_reply(reply, context_.options.routing.tenant_rule, request->tenants);
   if (request->position) {
     node.position = std::max(node.position, *request->position);
+    has_new_login_ = false;
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
   }
   record_reply_freshness(context_.directory, upstream, attempt, context_.get_time(), *request);
-  if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
-      !is_error(reply) && is_deliverable(*request) && !must_wait_for_output(*request)) {
-    return deliver_reply(*request, reply, true);
+  if (request->sequence == session_.pipeline.get_first_sequence() && !is_error(reply) && is_deliverable(*request) &&
+      !must_wait_for_output(*request)) {
+    return deliver_reply(*request, reply);
   }
   session_.pipeline.hold_reply(*request, reply);
 }
 
-// A retry on another node can have a higher position, so the budget has to cover the later reads too.
-bool ReadForwarder::try_retry(RoutedRequest& request, RetryCause cause, bool is_isolated) {
-  uint8_t& retry_count = request.retry_counts[static_cast<size_t>(cause)];
-  const auto read_count = static_cast<double>(session_.pipeline.get_end_sequence() - request.sequence);
-  const RetryStep step = decide_retry(cause, {retry_count, is_isolated, context_.retry_budget.has_tokens(read_count)});
-  if (step == RetryStep::kExceedsBudget) context_.counters.budget_denials.increment();
-  if (step == RetryStep::kRetry) ++retry_count;
-  return step == RetryStep::kRetry;
-}
-
 bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt,
                                        std::string_view reply) {
-  if (is_error(reply, "NOAUTH")) return upstream.has_login() && try_retry(request, RetryCause::kLost, true);
+  // The client has logged in again, but the snapshot's stream has not. So the read gets EXPIRED.
+  if (request.type == RequestType::kPinnedRead) return has_new_login_ && is_error(reply, "NOAUTH");
+  if (is_error(reply, "NOAUTH"))
+    return upstream.has_login() && context_.retries.try_retry(request.retry_counts, RetryCause::kLost);
   const RetryCause cause = classify_error(reply);
   const bool has_diverged = is_error(reply, "DIVERGED");
   // The attempt may have required a position of a history that has been replaced since.
@@ -281,14 +241,10 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
     request.has_diverged = true;
     return true;
   }
-  if (cause == RetryCause::kFinal || is_read(request) == (cause == RetryCause::kWrongPassword)) return false;
+  if (cause == RetryCause::kFinal || request.is_read() == (cause == RetryCause::kWrongPassword)) return false;
   Backend& node = upstream.get_node();
   const TimePoint now = context_.get_time();
-  if (cause == RetryCause::kOverloaded || cause == RetryCause::kUnreadablePage) {
-    Balancer::penalize_node(node);
-    node.overload_time = now;
-  }
-  if (cause == RetryCause::kUnreadablePage) node.page_failure_time = now;
+  context_.retries.record_failure(node, cause, now);
   if (request.attempt_count > 0) return true;
 
   const bool has_waited = ReadWaits::is_wait_refusal(reply);
@@ -296,125 +252,98 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
     request.tried_nodes = 0;
     return true;
   }
-  const auto [alternative, is_isolated] = find_node_after_refusal(request, node, cause);
-  if (!is_healthy(alternative) || !try_retry(request, cause, is_isolated)) return false;
+  Backend* alternative = choose_retry_node(request, node, cause);
+  if (alternative == nullptr) return false;
   if (has_waited && node.is_healthy()) request.options.wait_timeout = 0s;
-  if (is_read(request)) {
-    record_rare_branch("router repeated a refused read");
-    context_.counters.refusal_repeats.increment();
-    context_.retry_budget.spend_token();
-  }
+  if (request.is_read()) context_.retries.count_retry(cause);
   send_request(request, *alternative);
   return true;
 }
 
-ReadForwarder::Alternative ReadForwarder::find_node_after_refusal(const RoutedRequest& request, const Backend& node,
-                                                                  RetryCause cause) const {
-  const TimePoint now = context_.get_time();
-  if (cause == RetryCause::kUnreadablePage) {
-    BackendMask failing_nodes = 0;
-    for (const auto& other : context_.directory.get_backends()) {
-      if (now - other->page_failure_time < kPageFailureDuration) failing_nodes |= other->get_mask();
-    }
-    if (Backend* alternative = find_alternative(request, failing_nodes); is_healthy(alternative)) {
-      return {alternative, true};
-    }
+Backend* ReadForwarder::choose_retry_node(RoutedRequest& request, const Backend& failed_node, RetryCause cause) {
+  const Balancer& balancer = context_.balancer;
+  const bool is_behind = cause == RetryCause::kBehind;
+  const Position position = is_behind ? std::max(request.options.after.value_or(0), get_min_position(request)) : 0;
+  const BackendMask affected_nodes =
+      context_.retries.find_affected_nodes(context_.directory.get_backends(), failed_node, cause, context_.get_time());
+  Backend* node = find_alternative(request, request.tried_nodes | affected_nodes, position);
+  // Another thread may have delivered `position`, before this one has a report of it. The primary has it.
+  if (const Backend* primary = context_.directory.get_primary();
+      is_behind && !balancer.accepts_retry(node) && position == request.tenant_position) {
+    node = primary != nullptr ? find_alternative(request, request.tried_nodes | ~primary->get_mask()) : nullptr;
+    if (!balancer.accepts_retry(node)) node = find_alternative(request, request.tried_nodes);
   }
-  // The router's own AFTER must not fail a read.
-  if (cause == RetryCause::kBehind) {
-    const Position position = std::max(request.options.after.value_or(0), get_min_position(request));
-    Backend* alternative = find_alternative(request, request.tried_nodes, position);
-    if (is_healthy(alternative) || position != request.tenant_position) return {alternative, true};
-    // Another thread may have delivered `position`, before this one has a report of it. The primary most likely has it.
-    const Backend* primary = context_.directory.get_primary();
-    alternative = primary != nullptr ? find_alternative(request, request.tried_nodes | ~primary->get_mask()) : nullptr;
-    return {is_healthy(alternative) ? alternative : find_alternative(request, request.tried_nodes), true};
-  }
-  // Nor must its choice of a node that it avoids by now, unless the others are overloaded too.
-  Backend* alternative = find_alternative(request, request.tried_nodes);
-  return {alternative, cause == RetryCause::kWrongPassword ||
-                           (alternative != nullptr && !context_.balancer.is_active(node) &&
-                            context_.balancer.is_active(*alternative) &&
-                            now - std::max(alternative->overload_time, alternative->backlog_time) > kOverloadDuration)};
+  Backend* best_node = find_alternative(request, request.tried_nodes);
+  // A delay of all followers is not moved to the primary.
+  const bool is_isolated =
+      balancer.accepts_retry(node) && (cause != RetryCause::kStalled || node->rank == best_node->rank);
+  if (!is_isolated || cause == RetryCause::kLate) node = best_node;
+  if (!balancer.accepts_retry(node) || (cause == RetryCause::kLate && node->is_at_limit())) return nullptr;
+  // A retry on another node can have a higher position, so the budget has to cover the later reads too.
+  const uint64_t read_count = session_.pipeline.get_end_sequence() - request.sequence;
+  return context_.retries.try_retry(request.retry_counts, cause, is_isolated, read_count) ? node : nullptr;
 }
 
-void ReadForwarder::handle_late_reply(Upstream& upstream) {
-  if (!context_.options.routing.is_hedging_enabled || upstream.get_attempts().size() > kMaxHedgedPipelineDepth) return;
-  Backend* node = nullptr;
-  for (const Attempt& attempt : upstream.get_attempts()) {
-    if (!needs_reply(attempt)) continue;
-    RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
-    // Two late nodes usually have a common cause, which a third attempt would only add to.
-    if (request.type != RequestType::kRead || (request.attempt_count > 1 && is_pipeline_recent())) return;
-    if (node == nullptr) node = find_alternative(request, request.tried_nodes);
-    if (!is_healthy(node) || node->is_at_limit()) return;
-    if ((request.tried_nodes & node->get_mask()) != 0) continue;
-    if (!try_retry(request, RetryCause::kLate, false)) return;
-    record_rare_branch("router hedged a read");
-    context_.counters.hedges.increment();
-    context_.retry_budget.spend_token();
-    send_request(request, *node);
+// The stream keeps its attempts, and another node gets them too.
+void ReadForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
+  RoutedRequest* first = find_first_needed_request(upstream);
+  if (first == nullptr || !first->is_read()) return;
+  if (idle_time >= kDefaultWaitTimeout && first->options.wait_timeout > kDefaultWaitTimeout &&
+      !std::exchange(first->is_wait_long, true)) {
     session_.schedule_advance();
   }
-}
+  if (!context_.options.routing.is_hedging_enabled || first->type == RequestType::kPinnedRead) return;
+  Backend& failed_node = upstream.get_node();
+  const LatencyClass latency_class = upstream.get_attempts().front().latency_class;
+  const bool is_timed = first->type == RequestType::kRead && latency_class != LatencyClass::kUnbounded;
+  // A wait for a proof or a position shows no fault of a node, unless that node lags.
+  const bool is_only_on_lagging_nodes =
+      std::ranges::all_of(upstreams_, [](const Upstream* other) { return other->get_node().rank == Rank::kLagging; });
+  const bool is_stalled = idle_time >= kMinStallDuration && is_timed && latency_class != LatencyClass::kProof;
+  if (is_stalled) context_.retries.record_failure(failed_node, RetryCause::kStalled, context_.get_time());
 
-// Hedges depend on the budget and on the pipeline's depth, and never apply to a wait for a future position. That is too
-// little to hide a node that answers its probes, but has lost the log or the store.
-void ReadForwarder::handle_stall(Upstream& upstream, Duration idle_time) {
-  RoutedRequest* first = find_first_needed_request(upstream);
-  if (first == nullptr || !is_read(*first)) return;
-  session_.record_stall(*first, idle_time);
-  Backend& node = upstream.get_node();
-  const auto class_index = static_cast<size_t>(get_latency_class(*first, node));
-  if (class_index < kTimedClassCount) node.stall_times[class_index] = context_.get_time();
-  Backend* alternative = find_alternative(*first, node.get_mask());
-  if (!context_.options.routing.is_hedging_enabled || !is_healthy(alternative)) return;
-  // A cause that the nodes share, such as an overload, is not multiplied. `backlog_time` does not show one, since a
-  // single pipeline of cold reads also sets it. The comparison of `outstanding_count` covers a backlog.
-  const bool is_isolated =
-      is_only_on_lagging_nodes(*first) ||
-      (class_index < kTimedClassCount && first->type == RequestType::kRead && first->attempt_count == 1 &&
-       context_.get_time() - std::max(alternative->stall_times[class_index], alternative->overload_time) >
-           kOverloadDuration &&
-       2 * alternative->outstanding_count <= node.outstanding_count && !alternative->is_at_limit());
-  if (!try_retry(*first, RetryCause::kStalled, is_isolated)) return;
-  record_rare_branch("router repeated a stalled read");
-  Upstream& replacement = acquire_upstream(*first, *alternative);
+  RetryCause cause = RetryCause::kStalled;
+  Backend* node = nullptr;
+  if ((is_stalled && first->attempt_count == 1) || (idle_time >= kMinStallDuration && is_only_on_lagging_nodes)) {
+    node = choose_retry_node(*first, failed_node, cause);
+  }
+  // Two late nodes usually have a common cause, which a third attempt would only add to.
+  if (node == nullptr && is_timed && upstream.get_attempts().size() <= kMaxHedgedPipelineDepth &&
+      (first->attempt_count == 1 || !is_pipeline_recent())) {
+    node = choose_retry_node(*first, failed_node, cause = RetryCause::kLate);
+  }
+  if (node == nullptr) return;
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
-    context_.counters.failure_repeats.increment();
-    add_attempt(*session_.pipeline.find_request(attempt.sequence), replacement);
+    context_.retries.count_retry(cause);
+    send_request(*session_.pipeline.find_request(attempt.sequence), *node);
   }
   session_.schedule_advance();
 }
 
-bool ReadForwarder::is_only_on_lagging_nodes(const RoutedRequest& request) const {
-  return std::ranges::none_of(upstreams_, [&](const Upstream* upstream) {
-    return upstream->get_node().rank != Rank::kLagging &&
-           std::ranges::binary_search(upstream->get_attempts(), request.sequence, {}, &Attempt::sequence);
-  });
-}
-
 void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
+  const bool is_pinned = pinned_position_ && &upstream == pinned_upstream_;
   if (failure == Failure::kSuperseded) return;
   if (failure == Failure::kEjected) {
     RoutedRequest* first = find_first_needed_request(upstream);
     const bool is_isolated = !context_.balancer.find_alternative({}, 0)->is_ejected;
-    if (first == nullptr || !try_retry(*first, RetryCause::kEjected, is_isolated)) return;
+    if (is_pinned || first == nullptr ||
+        !context_.retries.try_retry(first->retry_counts, RetryCause::kEjected, is_isolated))
+      return;
   }
+  if (is_pinned) record_rare_branch("router lost a snapshot");
   if (failure == Failure::kLost) Balancer::penalize_node(upstream.get_node());
   for (const Attempt& attempt : upstream.get_attempts()) {
-    if (!needs_reply(attempt)) continue;
+    if (is_pinned || !needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     if (request.attempt_count > 1) continue;
     if (failure == Failure::kLoginRefused) {
       // One node's users file can be outdated.
       if (find_alternative(request, 0) == nullptr) session_.pipeline.hold_reply(request, kNoAuthReply);
-    } else if (failure != Failure::kEjected && !try_retry(request, RetryCause::kLost, true)) {
-      session_.pipeline.hold_reply(request, "-UNAVAILABLE the router lost several connections to nodes\r\n");
+    } else if (failure == Failure::kEjected || context_.retries.try_retry(request.retry_counts, RetryCause::kLost)) {
+      context_.retries.count_retry(RetryCause::kLost);
     } else {
-      record_rare_branch("router repeated a read after a failure");
-      context_.counters.failure_repeats.increment();
+      session_.pipeline.hold_reply(request, "-UNAVAILABLE the router lost several connections to nodes\r\n");
     }
   }
   abandon_upstream(upstream);
@@ -431,28 +360,30 @@ bool ReadForwarder::must_wait_for_output(const RoutedRequest& request) const {
   return request.options.max_staleness && request.position && session_.has_output_backlog();
 }
 
-bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
+bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
   if (must_wait_for_output(request)) return false;
-  if (is_deliverable(request)) return true;
+  if (is_deliverable(request)) {
+    deliver_reply(request, request.reply);
+    return true;
+  }
+  if (request.type == RequestType::kSnapshotBegin) end_snapshot();
   const bool is_backward = *request.position < get_min_position(request);
   // Replies age in transit under overload, which retries would multiply.
   if (request.type == RequestType::kPinnedRead ||
-      !try_retry(request, RetryCause::kOutdated, is_backward || !request.was_stale_on_arrival)) {
-    pinned_upstream_ = nullptr;
+      !context_.retries.try_retry(request.retry_counts, RetryCause::kOutdated,
+                                  is_backward || !request.was_stale_on_arrival,
+                                  session_.pipeline.get_request_count())) {
     request.position.reset();
-    session_.pipeline.hold_reply(
-        request, is_backward ? "-BEHIND no node has replied at the position of this connection\r\n"
-                             : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n");
+    deliver_reply(request, is_backward ? "-BEHIND no node has replied at the position of this connection\r\n"
+                                       : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n");
     return true;
   }
   record_rare_branch(is_backward ? "router repeated a read that went backward"
                                  : "router repeated a read that became stale");
-  if (pinned_upstream_ != nullptr) abandon_upstream(*pinned_upstream_);
   // The other replies that are outdated by now are repeated with it, on one stream, or each could cause another retry.
   for (const auto& read : session_.pipeline.get_requests()) {
     if (read->state != RequestState::kAnswered || is_deliverable(*read)) continue;
-    context_.counters.order_repeats.increment();
-    (is_backward ? context_.spread_budget : context_.retry_budget).spend_token();
+    context_.retries.count_retry(RetryCause::kOutdated);
     read->position.reset();
     read->state = RequestState::kUnsent;
     clear_buffer(read->reply);
@@ -461,41 +392,47 @@ bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
   has_unsent_request_ = true;
   Backend* node = context_.balancer.find_alternative(request.affinity, 0, get_min_position(request));
   forward_unsent_requests(node != nullptr && context_.balancer.is_active(*node) ? node : nullptr);
-  return request.state == RequestState::kAnswered;
+  return request.state == RequestState::kAnswered && try_deliver_held_reply(request);
 }
 
-void ReadForwarder::record_position(const RoutedRequest& request) {
-  session_.position = *request.position;
-  context_.delivered_positions.record_position(request.tenants, session_.position);
-  session_.proof_time = std::max(session_.proof_time, request.proof_time);
-  has_delivered_read_ = true;
-}
-
-void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed) {
-  Pipeline& pipeline = session_.pipeline;
-  const Duration latency = context_.get_time() - request.arrival_time;
+void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply) {
+  const TimePoint now = context_.get_time();
+  const Duration latency = now - request.arrival_time;
   if (request.position) {
-    record_position(request);
+    session_.position = *request.position;
+    context_.delivered_positions.record_position(request.tenants, session_.position);
+    session_.proof_time = std::max(session_.proof_time, request.proof_time);
+    has_delivered_read_ = true;
+    if (request.type == RequestType::kSnapshotBegin) pinned_position_ = request.position;
     if (request.latency_class <= LatencyClass::kSmall) context_.overload.record_reply(latency);
   } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
     context_.counters.failed_reads.increment();
-    if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, context_.get_time());
+    if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, now);
   }
-  is_borrowed ? pipeline.append_borrowed_output(reply) : pipeline.append_output(reply);
+  session_.pipeline.append_output(reply);
   context_.counters.read_durations.record_duration(latency);
-  if (latency >= context_.options.slow_log_threshold && context_.slow_log_limiter.try_add_entry(context_.get_time())) {
-    SlowRead entry = describe_slow_read(request, delivery_time_, context_.get_time());
+  if (latency >= context_.options.slow_log_threshold && context_.slow_log_limiter.try_add_entry(now)) {
+    SlowRead entry = describe_slow_read(request, delivery_time_, now);
     entry.client = session_.client_entry->get_identity();
     context_.process.slow_log.add_entry(std::move(entry));
   }
-  delivery_time_ = context_.get_time();
-  pipeline.remove_first_request();
+  delivery_time_ = now;
+  session_.pipeline.remove_first_request();
 }
 
 void ReadForwarder::release_upstreams() {
   for (size_t index = upstreams_.size(); index-- > 0;) {
     Upstream& upstream = *upstreams_[index];
-    if (&upstream != pinned_upstream_ && !has_needed_attempt(upstream)) abandon_upstream(upstream);
+    if (&upstream != pinned_upstream_ && find_first_needed_request(upstream) == nullptr) abandon_upstream(upstream);
+  }
+}
+
+void ReadForwarder::cancel_hedges() {
+  for (size_t index = upstreams_.size(); index-- > 0;) {
+    const RoutedRequest* first = find_first_needed_request(*upstreams_[index]);
+    if (first == nullptr || first->attempt_count == 1) continue;
+    abandon_upstream(*upstreams_[index]);
+    session_.schedule_advance();
   }
 }
 
@@ -511,9 +448,14 @@ void ReadForwarder::abandon_upstream(Upstream& upstream) {
   upstream.release();
 }
 
-Upstream* ReadForwarder::take_pinned_upstream() {
-  if (pinned_upstream_ != nullptr) upstreams_.erase(std::ranges::find(upstreams_, pinned_upstream_));
-  return std::exchange(pinned_upstream_, nullptr);
+void ReadForwarder::end_snapshot() {
+  pinned_position_.reset();
+  if (pinned_upstream_ != nullptr) abandon_upstream(*pinned_upstream_);
+}
+
+void ReadForwarder::record_login(bool is_snapshot_valid) {
+  has_new_login_ = true;
+  if (!is_snapshot_valid && pinned_upstream_ != nullptr) abandon_upstream(*pinned_upstream_);
 }
 
 void ReadForwarder::shorten_waits() {
@@ -523,7 +465,7 @@ void ReadForwarder::shorten_waits() {
     request->options.wait_timeout = kDefaultWaitTimeout;
     has_long_wait = true;
   }
-  if (has_long_wait) close_upstreams();
+  if (has_long_wait) pinned_upstream_ != nullptr ? pinned_upstream_->shorten_waits() : close_upstreams();
 }
 
 void ReadForwarder::close_upstreams() {

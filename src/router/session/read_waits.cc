@@ -44,10 +44,8 @@ void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
   }
 }
 
-Duration ReadWaits::start_pinned_wait(RoutedRequest& request, const Backend& node, TimePoint now) const {
-  request.start_time = now;
+void ReadWaits::limit_pinned_credit(RoutedRequest& request, const Backend& node, TimePoint now) const {
   request.wait_credit = get_credit(request, kStaleIndex, node, now);
-  return get_attempt_timeout(request, now);
 }
 
 Duration ReadWaits::get_credit(const RoutedRequest& request, size_t cause_index, const Backend& node,
@@ -62,7 +60,6 @@ Duration ReadWaits::get_credit(const RoutedRequest& request, size_t cause_index,
 
 bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
                                   const Backend& node, TimePoint now) const {
-  if (request.is_verbatim) return false;
   const Duration credit = std::min(request.wait_credit, get_credit(request, find_cause_index(reply), node, now));
   const bool had_other_cause = std::exchange(request.wait_credit, credit) > credit;
   const Duration remaining_wait = get_remaining_wait(request, now);

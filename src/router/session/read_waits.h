@@ -18,8 +18,8 @@ class ReadWaits {
 
   // Sets `start_time` and `wait_credit` of a new `request`.
   void start_wait(RoutedRequest& request, TimePoint now) const;
-  // The same for a read in a snapshot on `node`, which has one attempt. Returns its WAIT.
-  Duration start_pinned_wait(RoutedRequest& request, const Backend& node, TimePoint now) const;
+  // Follows start_wait() for a read in a snapshot on `node`, which has one attempt.
+  void limit_pinned_credit(RoutedRequest& request, const Backend& node, TimePoint now) const;
   // For a wait refusal of the attempt that was sent to `node` at `send_time`. Returns true if `request` should be sent
   // again, because the node has waited for less than it is entitled to.
   [[nodiscard]] bool try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,

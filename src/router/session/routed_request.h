@@ -1,12 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <string>
-#include <vector>
 
 #include "engine/reads/read_request.h"
-#include "router/nodes/affinity.h"
-#include "router/nodes/backend.h"
 #include "router/nodes/delivered_positions.h"
 #include "router/nodes/reply_scanner.h"
 #include "router/session/retry_policy.h"
@@ -21,7 +17,6 @@ enum class RequestType : uint8_t {
   // Nothing else of the session is in progress during one of the following.
   kSnapshotBegin,
   kLogin,
-  kBarrier,  // A read of the router, which passes the first-read barrier for a verbatim one.
   kDiagnostic,
   kLogWait,
   kLogRead,
@@ -30,10 +25,17 @@ enum class RequestType : uint8_t {
 
 enum class RequestState : uint8_t { kUnsent, kSent, kRefused, kAnswered };
 
-struct RequestFields {
+struct RoutedRequest {
+  [[nodiscard]] bool is_read() const {
+    return type == RequestType::kRead || type == RequestType::kPinnedRead || type == RequestType::kSnapshotBegin;
+  }
+
   RequestType type = RequestType::kLocal;
   RequestState state = RequestState::kUnsent;
   uint64_t sequence = 0;
+  std::string bytes;  // Encoded. A read lacks its array header and the router's options.
+  std::string reply;
+  RetryCounts retry_counts{};
   TimePoint arrival_time;
   uint32_t reply_count = 1;         // That the node sends.
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
@@ -46,11 +48,9 @@ struct RequestFields {
   // Of a request that any node can answer:
   LatencyClass latency_class = LatencyClass::kUnbounded;  // If it needs no wait.
   uint8_t attempt_count = 0;                              // Those whose replies are still expected.
-  std::array<uint8_t, kRetryCauseCount> retry_counts{};   // By RetryCause. A write uses only that of kLost.
-  bool is_verbatim = false;           // `bytes` is the client's whole command, with its own options.
-  bool is_wait_long = false;          // It has waited for longer than the default of WAIT.
-  bool was_stale_on_arrival = false;  // Of `reply`, although the router did not hold it back.
-  bool has_diverged = false;          // A node has answered DIVERGED to `tenant_position`.
+  bool is_wait_long = false;                              // It has waited for longer than the default of WAIT.
+  bool was_stale_on_arrival = false;                      // Of `reply`, although the router did not hold it back.
+  bool has_diverged = false;                              // A node has answered DIVERGED to `tenant_position`.
   uint32_t argument_count = 0;
   Affinity affinity;
   BackendMask tried_nodes = 0;
@@ -62,23 +62,6 @@ struct RequestFields {
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.
   TimePoint reply_deadline = kNoDeadline;  // After it, `reply` no longer satisfies MAXSTALE.
   std::optional<Position> position;        // Of `reply`.
-};
-
-struct RoutedRequest : RequestFields {
-  std::string bytes;  // Encoded. Unless it is verbatim, a read lacks its array header and the router's options.
-  std::string reply;
-};
-
-// Recycles the requests of one thread with their buffers.
-class RequestPool {
- public:
-  std::unique_ptr<RoutedRequest> take_request();
-  void return_request(std::unique_ptr<RoutedRequest> request);
-
-  std::string spare_output;  // Empty. A session takes its allocation while it collects replies.
-
- private:
-  std::vector<std::unique_ptr<RoutedRequest>> requests_;
 };
 
 }  // namespace fstore::router

@@ -95,7 +95,7 @@ Task<> Router::send_reports() {
 Task<> Router::run_periodic_work() {
   while (true) {
     co_await sleep_for(kPeriod);
-    context_.retry_budget.add_tokens(kRetryTokensPerSecond * kPeriod / 1s);
+    context_.retries.budget.add_tokens(kRetryTokensPerSecond * kPeriod / 1s);
     const uint64_t previous_count = context_.counters.evicted_clients.get_value();
     context_.buffers.reclaim_memory(context_.upstreams.update_time());
     if (const uint64_t count = context_.counters.evicted_clients.get_value() - previous_count; count > 0) {

@@ -16,8 +16,6 @@ class Router final : private ClientSession::Owner {
   void drain_clients();
   // Every request gets an error from now on, except the writes that a node may have received.
   void stop_forwarding();
-  // While it is true, pipelines are not divided among nodes, which saves system calls at the cost of affinity.
-  void set_saturated(bool is_saturated) { context_.is_saturated = is_saturated; }
   // For how long the thread has worked between its last two polls.
   void set_turn_duration(Duration duration) { context_.upstreams.set_turn_duration(duration); }
 

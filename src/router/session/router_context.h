@@ -58,13 +58,11 @@ struct RouterContext {
   Balancer balancer{options.routing, counters};
   NodeDirectory directory;
   UpstreamPool upstreams;
-  RequestBudget retry_budget{0.05};    // For hedges, and for the reads that are repeated although a node has answered.
-  RequestBudget spread_budget{0.005};  // For the replies that go backward because a pipeline has used several nodes.
+  RetryPolicy retries{balancer, counters};
   OverloadControl overload;
   BufferLimiter buffers{options.buffer_limit_bytes};
-  RequestPool requests;
+  std::string spare_output;
   SlowLogLimiter slow_log_limiter;
-  bool is_saturated = false;                // The thread has no CPU time to spare.
   bool is_stopping = false;                 // See Router::stop_forwarding().
   std::vector<std::string_view> arguments;  // Of the request that is being parsed.
 };
@@ -72,7 +70,7 @@ struct RouterContext {
 // What the parts of one session share.
 class SessionState : public BufferLimiter::Client {
  public:
-  explicit SessionState(RouterContext& router_context) : context(router_context), pipeline(context.requests) {}
+  explicit SessionState(RouterContext& router_context) : context(router_context), pipeline(context.spare_output) {}
 
   // Delivers the replies that are ready, starts further requests, and sends everything.
   virtual void advance() = 0;
@@ -81,19 +79,12 @@ class SessionState : public BufferLimiter::Client {
   // True if a reply that is delivered now would wait in the router, behind earlier output.
   [[nodiscard]] virtual bool has_output_backlog() const = 0;
 
-  // The reply to `request` has not begun for `idle_time`.
-  void record_stall(RoutedRequest& request, Duration idle_time) {
-    const bool is_wait_long = idle_time >= kDefaultWaitTimeout && request.options.wait_timeout > kDefaultWaitTimeout;
-    if (is_wait_long && !std::exchange(request.is_wait_long, true)) schedule_advance();
-  }
-
   RouterContext& context;
   Pipeline pipeline;
   std::shared_ptr<Account> account;  // Null without a login.
   Protocol protocol = Protocol::kResp2;
   std::shared_ptr<ClientEntry> client_entry =
       context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
-  uint64_t login_count = 0;
   Position position = 0;                // The highest in any delivered reply.
   TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.
   ReadWaits waits;

@@ -45,7 +45,8 @@ std::string_view describe_state(const Backend& node) {
   if (!node.is_verified()) return "unverified";
   if (node.is_alias) return "alias";
   if (node.report.reader_count == 0) return "outdated";
-  constexpr std::array kRankNames = {"local", "remote", "primary", "unready", "lagging", "ejected", "recovering"};
+  constexpr std::array kRankNames = {"local",   "remote",  "primary", "unready",
+                                     "unready", "lagging", "ejected", "recovering"};
   return kRankNames[static_cast<size_t>(node.rank)];
 }
 

@@ -14,7 +14,6 @@ constexpr Duration kSwitchoverExtension = 6500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
 constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
-constexpr uint8_t kMaxLossCount = 2;
 // Twice the interval at which a busy primary commits.
 constexpr Duration kSuspiciousSilence = 25ms;
 
@@ -31,6 +30,7 @@ void WriteForwarder::forward_writes() {
     indeterminate_term_ = 0;
     std::exchange(upstream_, nullptr)->release();
   }
+  if (sent_count_ > 0 && context_.directory.has_primary_failed()) cancel_overdue_transfer();
   if (refused_count_ > 0) {
     if (sent_count_ > 0) return;
     resolve_refusals(RequestState::kUnsent);
@@ -46,6 +46,16 @@ void WriteForwarder::forward_writes() {
     context_.counters.unavailable_writes.increment();
     fail_write(request, *error);
   }
+}
+
+// The new primary executes nothing of a write whose end it does not receive, so the client can send it again.
+void WriteForwarder::cancel_overdue_transfer() {
+  RoutedRequest& first = *session_.pipeline.find_request(upstream_->get_attempts().front().sequence);
+  if (context_.get_time() < first.outage_deadline || first.end_offset <= upstream_->get_transmitted_offset()) return;
+  timeout_time_ = context_.get_time();
+  context_.counters.unavailable_writes.increment();
+  fail_write(first, "-UNAVAILABLE the router could not send the write to the new primary in time\r\n");
+  handle_failure(*upstream_, Failure::kLost);
 }
 
 std::optional<std::string_view> WriteForwarder::check_waiting_write(RoutedRequest& request) {
@@ -155,7 +165,7 @@ void WriteForwarder::resolve_refusals(RequestState state) {
   }
 }
 
-void WriteForwarder::handle_stall(Upstream& upstream, Duration idle_time) {
+void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
   if (sent_count_ == 0) return;
   const Backend& node = upstream.get_node();
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
@@ -198,7 +208,7 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
     } else if (failure == Failure::kLoginRefused || (is_logged_out && !upstream.has_login())) {
       fail_write(request, kNoAuthReply);
     } else if (upstream.was_connected() && !is_logged_out &&
-               ++request.retry_counts[static_cast<size_t>(RetryCause::kLost)] >= kMaxLossCount) {
+               !context_.retries.try_retry(request.retry_counts, RetryCause::kLostWrite)) {
       context_.counters.unavailable_writes.increment();
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {

@@ -27,10 +27,11 @@ class WriteForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
-  void handle_stall(Upstream& upstream, Duration idle_time) override;
+  void handle_delay(Upstream& upstream, Duration idle_time) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);
+  void cancel_overdue_transfer();
   // The error for a write that cannot be sent, or nothing while it waits.
   [[nodiscard]] std::optional<std::string_view> check_waiting_write(RoutedRequest& request);
   // `attempt` of `request` was refused or not transmitted.

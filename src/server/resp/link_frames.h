@@ -39,6 +39,7 @@ enum class FrameType : uint8_t {
   kShortenWaits,  // From the router. The stream's client may be gone, so its reads get at most the default WAIT.
   kReport,        // From the router, once a second. `bytes` describe it, for INFO and `fstore status`.
   kSaturation,    // From the node, after a change. `number` is 1 while the link's thread or socket has no idle time.
+  kClientHost,    // From the router. `bytes` are the IP address of the stream's client, until the next kRebind.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

@@ -103,7 +103,7 @@ ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::
     offset = header.end_offset;
     argument_count_ = missing_count = header.length;
     if (missing_count == 0) return {Outcome::kSkipped, offset};
-    if (missing_count > kMaxArgumentCount) {
+    if (missing_count > max_argument_count_) {
       is_skipping_ = true;
       missing_argument_count_ = missing_count;
       return {Outcome::kOversized, offset, "request exceeds the limit of 4194304 arguments"};
@@ -114,7 +114,7 @@ ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::
     const Header header = parse_header(input, offset, '$');
     if (header.state == Header::State::kInvalid) return kInvalidBulkHeader;
     const size_t end_offset = header.end_offset + header.length + kLineEndBytes;
-    if (end_offset > kMaxRequestBytes) {
+    if (end_offset > max_request_bytes_) {
       is_skipping_ = true;
       missing_argument_count_ = missing_count;
       return {Outcome::kOversized, offset, "request exceeds the limit of 64 MiB"};

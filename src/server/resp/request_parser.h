@@ -37,6 +37,14 @@ struct ParseResult {
 // Parses in place. The total work is linear in the size of a request, however it is fragmented.
 class RequestParser {
  public:
+  // Its limits also allow the options that a router adds to a client's request.
+  static RequestParser create_for_links() {
+    RequestParser parser;
+    parser.max_argument_count_ += 32;
+    parser.max_request_bytes_ += kKiB;
+    return parser;
+  }
+
   // After kIncomplete, the next `input` must start with the same bytes; they may have moved. For kRequest, `arguments`
   // is not empty and is valid while `input` is, until the next call; the same request may be parsed again.
   ParseResult parse_request(std::string_view input, std::vector<std::string_view>& arguments,
@@ -54,6 +62,8 @@ class RequestParser {
   ParseResult parse_inline_request(std::string_view input, std::vector<std::string_view>& arguments);
   ParseResult skip_bytes(std::string_view input);
 
+  size_t max_argument_count_ = kMaxArgumentCount;
+  size_t max_request_bytes_ = kMaxRequestBytes;
   size_t resume_offset_ = 0;             // The validated prefix of an incomplete request.
   uint64_t argument_count_ = 0;          // Of that request.
   uint64_t missing_argument_count_ = 0;  // Arguments after resume_offset_, or after skipped_byte_count_.

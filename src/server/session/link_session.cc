@@ -13,6 +13,7 @@ constexpr size_t kMaxOutputBytes = kMiB;
 constexpr size_t kMaxSessionCount = 256 * 1024;
 constexpr size_t kMaxHandleCount = 256 * 1024;
 constexpr size_t kMaxPendingLoginCount = 4096;
+constexpr size_t kMaxHostBytes = 64;
 // A stream's turn has no system call of its own.
 constexpr size_t kStreamTurnOverheadBytes = kKiB;
 constexpr Duration kRevocationInterval = 100ms;
@@ -26,7 +27,8 @@ LinkSession::Stream::Stream(LinkSession& link_session, StreamId stream_id)
       id(stream_id),
       held_memory(link.worker_.reads.memory),
       session(link.worker_, [this] { link.synchronize_stream(*this); }) {
-  session.get_client_entry().set_address(link.request_.client->get_identity().address);
+  link.set_client_host(*this, {});
+  session.allow_router_options();
 }
 
 MemoryUsage LinkSession::Stream::get_memory_usage() const {
@@ -116,6 +118,11 @@ bool LinkSession::receive_frame(const Frame& frame) {
     case FrameType::kShortenWaits:
       if (Stream* stream = find_stream()) stream->session.notice_end_of_input();
       return true;
+    case FrameType::kClientHost:
+      if (frame.bytes.size() > kMaxHostBytes) return false;
+      if (Stream* stream = find_stream(); stream != nullptr && request_.may_report)
+        set_client_host(*stream, frame.bytes);
+      return true;
     case FrameType::kLogin:
       if (frame.number > frame.bytes.size() || !logins_.try_emplace(frame.id).second) return false;
       tasks_.spawn(verify_login(frame.id, std::string(frame.bytes.substr(0, frame.number)),
@@ -178,6 +185,7 @@ void LinkSession::open_stream(StreamId id, StreamBinding binding) {
 void LinkSession::bind_stream(Stream& stream, StreamBinding binding) {
   stream.binding = binding;
   stream.window.restart_growth();
+  if (stream.has_client_host) set_client_host(stream, {});
   const auto login = logins_.find(binding.handle);
   stream.is_bound = login != logins_.end() && login->second;
   if (login != logins_.end() && !login->second) {
@@ -185,6 +193,13 @@ void LinkSession::bind_stream(Stream& stream, StreamBinding binding) {
   } else if (!stream.is_bound || !stream.session.try_rebind(*login->second, binding.protocol)) {
     close_stream(stream, FrameType::kClose);
   }
+}
+
+// Hosts take turns to have passwords verified. The clients of two routers can have the same address.
+void LinkSession::set_client_host(Stream& stream, std::string_view host) {
+  stream.has_client_host = !host.empty() && host.find_first_not_of("0123456789abcdef.:") == std::string_view::npos;
+  const std::string address = request_.client->get_identity().address;
+  stream.session.get_client_entry().set_address(stream.has_client_host ? fmt::format("{}@{}", host, address) : address);
 }
 
 void LinkSession::close_stream(Stream& stream, std::optional<FrameType> notice) {

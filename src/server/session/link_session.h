@@ -56,6 +56,7 @@ class LinkSession {
     const StreamId id;
     StreamBinding binding;
     bool is_bound = false;  // Otherwise it waits for the verification of its handle.
+    bool has_client_host = false;
     bool is_closed = false;
     bool is_in_batch = false;
     size_t send_credit_bytes = kInitialWindowBytes;
@@ -80,6 +81,8 @@ class LinkSession {
   void execute_batch();
   void open_stream(StreamId id, StreamBinding binding);
   void bind_stream(Stream& stream, StreamBinding binding);
+  // Without a `host`, the stream has the address of the router.
+  void set_client_host(Stream& stream, std::string_view host);
   void close_stream(Stream& stream, std::optional<FrameType> notice);
   // Sends at most one frame of the stream's replies, and follows its state.
   void synchronize_stream(Stream& stream);

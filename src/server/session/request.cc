@@ -118,7 +118,8 @@ DeferredRequest::DeferredRequest(std::string bytes, size_t argument_count, TimeP
 
 Arguments DeferredRequest::parse_arguments(size_t argument_count) {
   arguments_.reserve(argument_count);
-  FSTORE_CHECK(RequestParser().parse_request(bytes_, arguments_).outcome == ParseResult::Outcome::kRequest);
+  FSTORE_CHECK(RequestParser::create_for_links().parse_request(bytes_, arguments_, SIZE_MAX).outcome ==
+               ParseResult::Outcome::kRequest);
   return arguments_;
 }
 

@@ -65,7 +65,7 @@ std::optional<Request> RequestQueue::peek_request(std::vector<std::string_view>&
   if (!deferred_.empty()) return deferred_.front().request;
   const std::string_view bytes = input_.get_bytes().substr(0, kMaxSmallRequestBytes);
   if (!bytes.starts_with('*') || is_skipping_request()) return std::nullopt;
-  const ParseResult parsed = RequestParser().parse_request(bytes, arguments, kMaxSmallArgumentCount);
+  const ParseResult parsed = RequestParser::create_for_links().parse_request(bytes, arguments, kMaxSmallArgumentCount);
   if (parsed.outcome != Outcome::kRequest) return std::nullopt;
   Request request(arguments, input_.get_arrival_time(parsed.byte_count));
   request.byte_count = parsed.byte_count;
@@ -78,8 +78,9 @@ std::string RequestQueue::peek_argument(size_t index) const {
   if (!bytes.starts_with('*') || header_bytes == std::string_view::npos) return {};
   const std::string request = fmt::format("*{}{}", index + 1, bytes.substr(header_bytes));
   std::vector<std::string_view> arguments;
-  return std::string(RequestParser().parse_request(request, arguments).outcome == Outcome::kRequest ? arguments[index]
-                                                                                                    : "");
+  return std::string(RequestParser::create_for_links().parse_request(request, arguments).outcome == Outcome::kRequest
+                         ? arguments[index]
+                         : "");
 }
 
 DeferredRequest& RequestQueue::defer_request(const Request& request) {

@@ -39,6 +39,7 @@ class RequestQueue {
   [[nodiscard]] size_t get_deferred_bytes() const { return deferred_bytes_; }
   [[nodiscard]] bool is_malformed() const { return is_malformed_; }
   [[nodiscard]] bool is_skipping_request() const { return parser_.is_skipping(); }
+  void allow_router_options() { parser_ = RequestParser::create_for_links(); }
   [[nodiscard]] const InputBuffer& get_input() const { return input_; }
   [[nodiscard]] TimePoint get_oldest_arrival_time() const {
     return deferred_.empty() ? input_.get_arrival_time(1) : deferred_.front().request.read.arrival_time;

@@ -82,6 +82,8 @@ class Session {
   [[nodiscard]] const LinkRequest& get_link_request() const { return executor_.get_link_request(); }
   // Passes the session to another client of a router. Fails unless it has no request, transaction or snapshot.
   [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
+  // Precedes the first input.
+  void allow_router_options() { requests_.allow_router_options(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
   ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 

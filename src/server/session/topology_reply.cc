@@ -62,7 +62,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 20 : 17);
+  writer.write_map_header(condition.is_serving ? 21 : 18);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_text("store_id", fmt::format("{:016x}", topology.options.store_id));
@@ -91,6 +91,12 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_array_header(2);
     writer.write_integer(follower.node_id);
     writer.write_string(follower.address);
+  }
+  writer.write_string("cache_only_ids");
+  writer.write_array_header(
+      static_cast<size_t>(std::ranges::count_if(topology.followers, &SubscriberInfo::is_cache_only)));
+  for (const SubscriberInfo& follower : topology.followers) {
+    if (follower.is_cache_only) writer.write_integer(follower.node_id);
   }
 }
 

@@ -73,12 +73,12 @@ class RouterBalancingTest : public RouterTest {
   }
 
   // Each node serves its reads in order. The followers together serve `ratio` times the clients' rate.
-  void set_total_capacity(double ratio) {
+  void set_total_capacity(double ratio, bool is_limited_by_cpu = true) {
     const auto service_time = duration_cast<Duration>(kFollowerCount * read_interval_ / ratio);
-    get_latency_ = [this, service_time](FakeNode& node) {
+    get_latency_ = [this, service_time, is_limited_by_cpu](FakeNode& node) {
       TimePoint& time = idle_times_[&node];
       if (time < executor_.get_time()) busy_start_times_[&node] = executor_.get_time();
-      set_saturated(node, executor_.get_time() - busy_start_times_[&node] >= 5ms);
+      set_saturated(node, is_limited_by_cpu && executor_.get_time() - busy_start_times_[&node] >= 5ms);
       time = std::max(time, executor_.get_time()) + service_time;
       return time - executor_.get_time();
     };
@@ -241,6 +241,44 @@ TEST_F(RouterBalancingTest, ExcessLoadGoesToThePrimaryAndIsThenRefusedAtOnce) {
   EXPECT_LT(outcome.latencies.back(), 50ms);
   set_total_capacity(2);
   EXPECT_EQ(run_reads(1s, [] {}, 500ms).failure_count, 0);
+}
+
+TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefused) {
+  read_interval_ = 100us;
+  client_count_ = 50;
+  start_clients();
+  set_total_capacity(0.25, false);
+  const Outcome outcome = run_reads(30s, [] {}, 12s);
+  EXPECT_GT(outcome.latencies.size() - outcome.failure_count, outcome.latencies.size() / 4 * 9 / 10);
+  EXPECT_LT(outcome.latencies.back(), 2500ms);
+  set_total_capacity(2, false);
+  EXPECT_EQ(run_reads(12s, [] {}, 10s).failure_count, 0);
+}
+
+TEST_F(RouterBalancingTest, UnreadyFollowersSpareTheUnreadyPrimaryAndAreHedged) {
+  for (FakeNode& node : nodes_) node.report.is_ready = false;
+  for (FakeNode& node : nodes_) node.report.warm_percent = 10;
+  start_clients();
+  get_latency_ = [&](const FakeNode& node) { return &node == &victim_ ? 500ms : kUsualLatency; };
+  const Outcome outcome = run_reads(100ms);
+  EXPECT_FALSE(outcome.attempt_counts.contains(&nodes_[0]));
+  EXPECT_LT(outcome.latencies.back(), 5ms);
+}
+
+TEST_F(RouterBalancingTest, FirstReadyFollowersOfAFleetDoNotGetAllReads) {
+  for (size_t index = 3; index < nodes_.size(); ++index) {
+    nodes_[index].report.is_ready = false;
+    nodes_[index].report.warm_percent = 91;
+  }
+  start_clients();
+  EXPECT_LT(run_reads(500ms).get_max_load_ratio(), 1.3);
+}
+
+TEST_F(RouterBalancingTest, FollowerThatAnswersReadsButNoProbeStaysInUse) {
+  start_clients();
+  victim_.report_delay = 1h;
+  run_reads(3200ms);
+  EXPECT_GT(run_reads(200ms).attempt_counts[&victim_], 200);
 }
 
 TEST(OverloadControlTest, LongBacklogThatGrowsSlowlyIsAnOverload) {

@@ -68,10 +68,9 @@ TEST_F(RouterReadTest, RepeatsAPipelinedReplyThatWouldGoBackward) {
   EXPECT_EQ(take_replies(), make_row_reply(12, "new"));
 }
 
-TEST_F(RouterReadTest, SaturatedThreadKeepsAPipelineOnOneConnection) {
+TEST_F(RouterReadTest, KeepsAPipelineOnOneConnection) {
   read_first_row();
-  router_->set_saturated(true);
-  for (int count = 0; count < 16; ++count) send_commands("ROW.GET t k");
+  for (int count = 0; count < 16; ++count) send_commands(fmt::format("ROW.GET shop{}:t k", count));
   const std::vector<Forwarded> reads = take_requests();
   EXPECT_EQ(std::ranges::count(reads, reads.front().connection, &Forwarded::connection), 16);
 }

@@ -255,11 +255,10 @@ void RouterTest::read_first_row() {
 }
 
 std::vector<Forwarded> RouterTest::spread_reads(std::string_view command) {
-  std::vector<Forwarded> reads;
-  do {
-    send_commands(command);
-    reads.push_back(take_request());
-  } while (reads.back().node == reads.front().node);
+  send_commands(fmt::format("{0}\n{0}", command));
+  std::vector<Forwarded> reads = take_requests();
+  send_reply(reads.at(0), "-UNAVAILABLE the node is overloaded\r\n");
+  reads[0] = take_request();
   return reads;
 }
 
@@ -292,7 +291,12 @@ void RouterTest::receive_frame(FakeNode& node, FakeNode::Link& link, const Frame
   FakeNode::Link::Sender& stream = entry->second;
   if (frame.type == FrameType::kData) {
     stream.received_bytes += frame.bytes.size();
-    send_frame({FrameType::kWindow, frame.id, frame.bytes.size()});
+    const auto extend_window = [&socket = link.socket,
+                                window = Frame{FrameType::kWindow, frame.id, frame.bytes.size()}] {
+      FakeNode::Link::send_frame(socket, window);
+    };
+    node.window_delay > 0s ? void(executor_.start_timer(executor_.get_time() + node.window_delay, extend_window))
+                           : extend_window();
     stream.connection.peer->input += frame.bytes;
     execute_commands(node, stream.connection);
   } else if (frame.type == FrameType::kWindow) {
@@ -300,6 +304,8 @@ void RouterTest::receive_frame(FakeNode& node, FakeNode::Link& link, const Frame
     stream.receive_bytes({});
   } else if (frame.type == FrameType::kShortenWaits) {
     on_request_({&node, &stream.connection, "(shorten waits)"});
+  } else if (frame.type == FrameType::kClientHost) {
+    return;
   } else if (frame.type == FrameType::kClose) {
     link.streams.erase(entry);
   } else if (const auto user = link.users.find(StreamBinding::decode(frame.number).handle); user != link.users.end()) {

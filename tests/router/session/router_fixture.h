@@ -67,6 +67,7 @@ struct FakeNode {
   bool is_listening = true;
   bool is_paused = false;
   Duration report_delay{};
+  Duration window_delay{};
   std::deque<Connection> connections;
   size_t login_count = 0;
   bool rejects_logins = false;
@@ -117,7 +118,8 @@ class RouterTest : public testing::Test, private StreamTransport {
 
   // Makes the client's first read, which needs the barrier.
   void read_first_row();
-  // Sends `command` until one has gone to another node than the first. Returns all of them.
+  // Pipelines `command` twice. The node refuses the first, which the router repeats on another. Returns the two
+  // attempts that are then outstanding.
   std::vector<Forwarded> spread_reads(std::string_view command);
   [[nodiscard]] const RouterContext& get_context() const { return router_->get_context(); }
 

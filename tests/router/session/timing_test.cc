@@ -35,7 +35,6 @@ class RouterTimingTest : public RouterTest {
 TEST_F(RouterTimingTest, RepeatsAReplyThatAgedWhileMemoryWasShort) {
   connect_client()->send_bytes("*2\r\n$4\r\nECHO\r\n$60000000\r\n" + std::string(20 * kMiB, 'x'));
   run_for(0s);
-  router_->set_saturated(true);
   send_commands("ROW.GET t page\nROW.GET t k MAXSTALE 500");
   send_reply(take_requests().front(), replies_);
   set_position(11);
@@ -44,7 +43,6 @@ TEST_F(RouterTimingTest, RepeatsAReplyThatAgedWhileMemoryWasShort) {
 }
 
 TEST_F(RouterTimingTest, RepeatsAReplyThatAgedBehindUnsentOutput) {
-  router_->set_saturated(true);
   client_->set_reading(false);
   send_commands("ROW.GET t page\nROW.GET t k MAXSTALE 500");
   send_reply(take_requests().front(), replies_);

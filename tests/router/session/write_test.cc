@@ -45,6 +45,23 @@ TEST_F(RouterWriteTest, LargeWriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSe
   EXPECT_EQ(take_request().text, "ROW.PUT t k next");
 }
 
+TEST_F(RouterWriteTest, WriteOnASlowLinkIsRefusedWithinFourSecondsOfAFailure) {
+  kill_node(nodes_[0]);
+  std::string command;
+  client::append_command(command, {"ROW.PUT", "t", "k", std::string(8 * kMiB, 'v')});
+  send_commands(command);
+  run_for(2s);
+  // The successor passes on one window of 64 KiB in 50 ms.
+  nodes_[1].window_delay = 50ms;
+  set_primary(1, 2);
+  run_for(1400ms);
+  EXPECT_EQ(take_replies(), "");
+  run_for(200ms);
+  EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE"));
+  run_for(10s);
+  EXPECT_THAT(take_requests(), IsEmpty());
+}
+
 TEST_F(RouterWriteTest, SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout) {
   send_commands("ROW.PUT t k v");
   nodes_[0].report.is_draining = true;
