@@ -102,6 +102,7 @@ def test_peak_scenario_reports_each_kind_of_request(cluster, pytestconfig, path)
         ("router-failover --followers 1 --paths router", "slowest_write_ms"),
         ("router-overload --followers 1 --paths router", "capacity_per_s"),
         ("commit write-connections=4 --systems fstore --round-trip-us 1000 --followers 1", "dollars_per_month"),
+        ("strings write-connections=4 --systems fstore --phases get-and-set", "cpu_us_per_operation"),
         ("log-faults --followers 1 --faults log-node-replaced", "slowest_write_ms"),
         ("soak", "storage_limit_percent"),
     ],
