@@ -114,13 +114,8 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       co_return Status();
     }
   }
-  if (!feedback_.tenant_sizes.is_complete() && needs_tenant_sizes(write.transaction, tenants_)) {
-    while (!feedback_.tenant_sizes.is_complete()) {
-      if (get_current_time() + kTenantSizesPollInterval >= write.request.deadline)
-        co_return make_refusal("timeout while reading the catalog, which the limit stored-bytes needs");
-      co_await sleep_for(kTenantSizesPollInterval);
-    }
-  }
+  if (!feedback_.tenant_sizes.is_complete() && needs_tenant_sizes(write.transaction, tenants_))
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_tenant_sizes(write.request.deadline));
   if (const auto reason = charge_tenant_limits(write.transaction, tenants_, feedback_.tenant_sizes,
                                                replica_.roots.get_newest_root()->checkpoint.id, get_current_time())) {
     co_return make_refusal(*reason);
@@ -244,6 +239,15 @@ Task<Status> Sequencer::fetch_condition_pages(const Client& client, ConditionRea
   if (status) co_return status;
   replica_.errors.report_error("reading the row of a condition", status.error());
   co_return make_refusal("the row of a condition could not be read from the store");
+}
+
+Task<Status> Sequencer::wait_for_tenant_sizes(TimePoint deadline) const {
+  while (!feedback_.tenant_sizes.is_complete()) {
+    if (get_current_time() + kTenantSizesPollInterval >= deadline)
+      co_return make_refusal("timeout while reading the catalog, which the limit stored-bytes needs");
+    co_await sleep_for(kTenantSizesPollInterval);
+  }
+  co_return Status();
 }
 
 // Only a validation finds how large the old values are. The next one then takes more of the overlay and of the log.

@@ -123,6 +123,7 @@ class Sequencer {
   Task<Result<Turn>> validate_at_once(const Write& write, ConditionReader& conditions);
   Task<Result<Turn>> validate_in_slices(const Write& write, ConditionReader& conditions);
   Task<Status> fetch_condition_pages(const Client& client, ConditionReader& conditions) const;
+  Task<Status> wait_for_tenant_sizes(TimePoint deadline) const;
   Task<Status> reserve_copied_bytes(Write& write, size_t byte_count) const;
   Task<Status> wait_for_checkpoint(Client& client, std::string_view reason);
   void append_write(Write write, Turn turn, OverlayShares::Reservation overlay);

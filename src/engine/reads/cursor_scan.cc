@@ -12,7 +12,7 @@ uint64_t ScanCursors::compute_cursor(TableId table, std::string_view key) {
 
 uint64_t ScanCursors::add_key(TableId table, std::string_view key) {
   const uint64_t cursor = compute_cursor(table, key);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto index = static_cast<uint16_t>(cursor % keys_.size());
   keys_[index] = key;
   recent_indexes_[table % recent_indexes_.size()] = index;
@@ -20,12 +20,12 @@ uint64_t ScanCursors::add_key(TableId table, std::string_view key) {
 }
 
 std::string ScanCursors::get_recent_key(TableId table) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return keys_[recent_indexes_[table % recent_indexes_.size()]];
 }
 
 std::optional<std::string> ScanCursors::find_key(TableId table, uint64_t cursor) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::string& key = keys_[cursor % keys_.size()];
   return compute_cursor(table, key) == cursor ? std::optional(key) : std::nullopt;
 }
@@ -64,7 +64,7 @@ TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snap
   };
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   const TableScan::Progress progress = scan_->run_slice(snapshot, trees, loader, budget_bytes, examine_key);
-  if (!restart_key && !(is_searching_ && progress == TableScan::Progress::kFinished)) return progress;
+  if (!restart_key && (!is_searching_ || progress != TableScan::Progress::kFinished)) return progress;
   is_searching_ = !restart_key && std::exchange(has_skipped_keys_, false);
   start_scan(restart_key.value_or(""));
   return TableScan::Progress::kBudgetExhausted;

@@ -4,12 +4,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "engine/core/reads.h"
 #include "engine/reads/read_request.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 
@@ -26,9 +26,9 @@ class ScanCursors {
   std::string get_recent_key(TableId table);
 
  private:
-  std::mutex mutex_;
-  std::array<std::string, 2048> keys_;          // By the cursor, modulo the size.
-  std::array<uint16_t, 256> recent_indexes_{};  // Into `keys_`, by the table modulo the size.
+  Mutex mutex_;
+  std::array<std::string, 2048> keys_ ABSL_GUARDED_BY(mutex_);          // By the cursor, modulo the size.
+  std::array<uint16_t, 256> recent_indexes_ ABSL_GUARDED_BY(mutex_){};  // Into `keys_`, by the table modulo the size.
 };
 
 // Examines up to `limit` keys in order, starting at a cursor, and returns those that match the pattern.

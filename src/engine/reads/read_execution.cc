@@ -28,6 +28,12 @@ int64_t measure_row(ReadRequest::RowResult result, const ValueLookup& lookup, ui
              : static_cast<int64_t>(lookup.deadline_ms - std::min(lookup.deadline_ms, time_ms));
 }
 
+// Returns null if the row's table is missing and required.
+const ValueLookup* find_result(const ReadRequest& request, const RowBatch& batch, size_t batch_index) {
+  const ValueLookup* result = batch.get_result(batch_index);
+  return result == nullptr && request.is_table_optional ? &kMissingRow : result;
+}
+
 }  // namespace
 
 uint64_t ReadExecution::get_min_deadline_ms() const {
@@ -81,12 +87,11 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
     for (size_t offset = 0; offset < known_rows.size() && slice_bytes_ < kSliceBytes; ++offset, ++index) {
       const std::optional<ValueLookup>& known_row = known_rows[offset];
       const size_t batch_index = known_row ? 0 : next_batch_index++;
-      const ValueLookup* lookup = known_row ? &*known_row : batch.get_result(batch_index);
-      if (lookup == nullptr && !request_->is_table_optional) {
+      const ValueLookup* lookup = known_row ? &*known_row : find_result(*request_, batch, batch_index);
+      if (lookup == nullptr) {
         missing_table_ = request_->get_table(index);
         return Progress::kNoTable;
       }
-      if (lookup == nullptr) lookup = &kMissingRow;
       slice_bytes_ += kLookupCostBytes;
       is_missing_page = is_missing_page || lookup->is_missing_page;
       if (is_missing_page && !known_row) {

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <mutex>
 #include <set>
 
+#include "runtime/base/mutex.h"
 #include "server/auth/word_file.h"
 #include "storage/format/types.h"
 
@@ -20,11 +20,11 @@ Result<std::string> parse_prefix(std::string_view text) {
 }
 
 const StringTables& intern_string_tables(std::string_view name) {
-  static std::mutex mutex;
+  static Mutex mutex;
   static auto& interned = *new std::set<StringTables>();  // Threads can outlive the static objects.
   StringTables tables;
   for (size_t index = 0; index < tables.size(); ++index) tables[index] = fmt::format("{}:{}", name, index);
-  const std::scoped_lock lock(mutex);
+  const MutexLock lock(mutex);
   return *interned.insert(std::move(tables)).first;
 }
 
