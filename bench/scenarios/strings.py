@@ -13,10 +13,10 @@ from bench.workload import describe_checks, describe_requests, divide, run_gener
 from harness.cluster import Node
 
 READS: Options = GETS | NO_WRITES
-WRITES: Options = {"read-rate": 0, "schema-change-rate": 0}
+WRITES: Options = {"read-rate": 0}
 PIPELINED_READS: Options = READS | SATURATED | {"pipeline": 16}
 STRING_PHASES: dict[str, Options] = {
-    "get-and-set": GETS | {"schema-change-rate": 0},
+    "get-and-set": GETS,
     "get": READS,
     "pipelined-get": PIPELINED_READS,
     "set": WRITES,
@@ -89,7 +89,7 @@ STRINGS = Scenario(
         "merchants": 200,
         "value_format": "random",
         # A connection to Valkey or Kvrocks has one commit in progress at a time.
-        "bench_option": [("write-connections", 128)],
+        "bench_option": [("write-connections", 128), ("schema-change-rate", 0)],
     },
     add_phases_option,
 )
