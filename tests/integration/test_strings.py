@@ -86,7 +86,6 @@ def test_unsupported_commands_fail_and_abort_their_transaction(server):
     assert client.call_pipelined([["SNAPSHOT.END"], ["DBSIZE"]]) == ["OK", 0]
 
 
-@pytest.mark.sanitizer
 def test_large_values_and_many_keys(server):
     client, value = server.connect(), bytes(range(256)) * (MIB // 16)
     keys = [b"%06d" % index for index in range(20_000)]
