@@ -94,7 +94,7 @@ Task<Status> BackupClient::run_purge(bool awaits_deletions) {
   if (summary->first_checkpoint.point.position < position) {
     verdict_.report_violation("purge", "it ends before position {}", position);
   }
-  check_erasure(summary->first_checkpoint.point.position, options.table_prefix);
+  check_erasure(position, summary->first_checkpoint.point.position, options.table_prefix);
   if (store_.get_root().term > first_term) record_rare_branch("purge finished in a later term");
   if (!awaits_deletions) co_return Status();
   const Result<purge::Remainder> remainder = co_await purge::wait_for_deletions(source_, *summary, options);
@@ -103,7 +103,7 @@ Task<Status> BackupClient::run_purge(bool awaits_deletions) {
   co_return make_error(ErrorCode::kUnavailable, "{} remains after a purge", remainder->keys.front());
 }
 
-void BackupClient::check_erasure(Position position, const std::optional<std::string>& prefix) {
+void BackupClient::check_erasure(Position start_position, Position position, const std::optional<std::string>& prefix) {
   const DatabaseModel& model = store_.get_model();
   std::set<TableId> unselected_tables;
   for (const auto& [name, table] : model.list_tables(position)) {
@@ -122,7 +122,8 @@ void BackupClient::check_erasure(Position position, const std::optional<std::str
     if (row.is_deleted && model.is_table_written(table, position, model.get_position())) return;
     for (const Position later : positions) {
       if (row.is_deleted || later > last_positions[table]) break;
-      if (model.find_value(table, row.key, later) == row.value) return;
+      const DatabaseModel::StoredRow* stored = model.find_row(table, row.key, later, start_position);
+      if (stored != nullptr && stored->value == row.value) return;
     }
     verdict_.report_violation("purge", "a pack has row {} = '{}' of table {} after a purge at position {}", row.key,
                               row.value, table, position);

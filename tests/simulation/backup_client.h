@@ -20,7 +20,8 @@ class BackupClient {
  private:
   Task<> run_purges();
   Task<Status> run_purge(bool awaits_deletions);
-  void check_erasure(Position position, const std::optional<std::string>& prefix);
+  // Rows that have expired at `start_position` count as deleted.
+  void check_erasure(Position start_position, Position position, const std::optional<std::string>& prefix);
   Task<> run_copies();
   void audit_copy();
 

@@ -62,6 +62,10 @@ Status CheckpointAuditor::audit_tables(Position position) {
   if (const size_t expected_count = model_.list_tables(position).size(); catalog_.tables.size() != expected_count) {
     return make_error(ErrorCode::kCorrupt, "it has {} tables, expected {}", catalog_.tables.size(), expected_count);
   }
+  if (catalog_.log_time_ms != model_.get_log_time_ms(position)) {
+    return make_error(ErrorCode::kCorrupt, "its log time is {}, expected {}", catalog_.log_time_ms,
+                      model_.get_log_time_ms(position));
+  }
   std::erase_if(traces_, [&](const auto& trace) { return !catalog_.tables.contains(trace.first); });
   for (const auto& [table, entry] : catalog_.tables) {
     if (model_.find_table(entry.name, position) != table) {
@@ -80,7 +84,7 @@ Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const Catal
   TableTrace trace{entry.descriptor, position};
   const Result<DatabaseModel::Rows> visible_rows = trace_rows(entry.descriptor, trace.pack_bytes);
   FSTORE_RETURN_IF_ERROR(visible_rows);
-  if (*visible_rows != model_.list_rows(entry.id, position)) {
+  if (*visible_rows != model_.list_stored_rows(entry.id, position)) {
     return make_error(ErrorCode::kCorrupt, "the rows of table {} differ from position {}", entry.name, position);
   }
   return trace;
@@ -115,6 +119,9 @@ Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_
   FSTORE_RETURN_IF_ERROR(bytes);
   pack_bytes[reference.pack] += reference.length;
   const PageView page(bytes->data());
+  if (subtree.min_deadline_ms != page.find_min_deadline_ms()) {
+    return make_error(ErrorCode::kCorrupt, "the reference to a page has another earliest deadline than the page");
+  }
   if (page.is_leaf()) page.append_rows(rows);
   for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
     FSTORE_RETURN_IF_ERROR(trace_subtree(get_child_subtree(page, index), pack_bytes, rows));

@@ -35,27 +35,6 @@ std::vector<std::pair<std::string_view, Output>> list_entries(const auto& entrie
   return result;
 }
 
-// A replacement drops a table only if there is one at `position`.
-Transaction get_effect(const Transaction& transaction, const DatabaseModel& model, Position position,
-                       const std::vector<int64_t>& incremented_values) {
-  Transaction effect;
-  auto next_value = incremented_values.begin();
-  for (const Mutation& mutation : transaction) {
-    if (mutation.type == Type::kTruncateTable) {
-      effect.push_back({Type::kDropTable, mutation.table});
-      effect.push_back({Type::kCreateTable, mutation.table});
-    } else if (mutation.type == Type::kReplaceTable) {
-      if (model.find_table(mutation.table, position)) effect.push_back({Type::kDropTable, mutation.table});
-      effect.push_back({Type::kAttachTable, mutation.table, mutation.key});
-    } else if (mutation.type == Type::kIncrementRow) {
-      effect.push_back({Type::kPutRow, mutation.table, mutation.key, std::to_string(*next_value++)});
-    } else if (mutation.type != Type::kExpectValue && mutation.type != Type::kExpectAbsent) {
-      effect.push_back(mutation);
-    }
-  }
-  return effect;
-}
-
 // Omits the truncation of a table that `changes` have created: it is a new table of that name either way.
 void append_schema_change(const Mutation& change, Transaction& changes) {
   const auto uses_name = [&](const Mutation& earlier) { return earlier.table == change.table; };
@@ -82,26 +61,46 @@ Transaction normalize_effect(const Transaction& effect) {
     if (mutation.type == Type::kRenameTable || mutation.type == Type::kDropTable) tables.erase(mutation.table);
   }
   for (const auto& [name, rows] : tables) {
-    for (const auto& [key, mutation] : rows) normal_form.push_back({mutation.type, name, key, mutation.value});
+    for (const auto& [key, mutation] : rows)
+      normal_form.push_back(
+          {.type = mutation.type, .table = name, .key = key, .value = mutation.value, .expiry = mutation.expiry});
   }
   return normal_form;
 }
 
-// Returns the error code, or "".
-std::string_view update_row(const Mutation& mutation, std::optional<std::string>& value,
-                            std::vector<int64_t>* incremented_values) {
-  if (mutation.type == Type::kExpectAbsent && value) return "CONFLICT";
-  if (mutation.type == Type::kExpectValue && value != mutation.value) return "CONFLICT";
-  if (mutation.type == Type::kPutRow) value = mutation.value;
-  if (mutation.type == Type::kDeleteRow) value.reset();
-  if (mutation.type != Type::kIncrementRow) return "";
-  int64_t number = 0;
-  if (value && !absl::SimpleAtoi(*value, &number)) return "ERR";
-  number += std::stoll(mutation.value);
-  if (std::abs(number) > kIncrementBound) return "CONFLICT";
-  value = std::to_string(number);
-  if (incremented_values != nullptr) incremented_values->push_back(number);
+Expiry make_expiry(uint64_t deadline_ms) { return deadline_ms == kNoDeadlineMs ? Expiry() : Expiry::at(deadline_ms); }
+
+// Returns the error code, or "". `row` is the put that would create the visible row.
+std::string_view update_row(const Mutation& mutation, std::optional<Mutation>& row,
+                            DatabaseModel::Evaluation& evaluation) {
+  if (mutation.type == Type::kExpectAbsent) return row ? "CONFLICT" : "";
+  if (mutation.type == Type::kExpectValue) return row && row->value == mutation.value ? "" : "CONFLICT";
+  if (mutation.type == Type::kUpdateRow && !row) return "";
+  Mutation write = mutation;
+  if (mutation.type == Type::kUpdateRow) write.value = row->value;
+  if (mutation.type == Type::kIncrementRow) {
+    int64_t number = 0;
+    if (row && !absl::SimpleAtoi(row->value, &number)) return "ERR";
+    number += std::stoll(mutation.value);
+    if (std::abs(number) > kIncrementBound) return "CONFLICT";
+    evaluation.incremented_values.push_back(number);
+    write.value = std::to_string(number);
+    write.expiry = row ? row->expiry : Expiry();
+  }
+  if (mutation.type != Type::kDeleteRow) write.type = Type::kPutRow;
+  row = mutation.type == Type::kDeleteRow ? std::nullopt : std::optional(write);
+  evaluation.effect.push_back(std::move(write));
   return "";
+}
+
+// The checker of the history judges the start of a relative expiry.
+bool matches_change(const Mutation& expected, const Mutation& actual) {
+  const bool matches_expiry =
+      expected.expiry.kind == Expiry::Kind::kRelative
+          ? actual.expiry.kind == Expiry::Kind::kAbsolute
+          : expected.expiry.kind == actual.expiry.kind && expected.expiry.ms == actual.expiry.ms;
+  return matches_expiry && std::tie(expected.type, expected.table, expected.key, expected.value) ==
+                               std::tie(actual.type, actual.table, actual.key, actual.value);
 }
 
 }  // namespace
@@ -115,6 +114,10 @@ Status DatabaseModel::apply_record(const LogRecord& record) {
   std::set<TableId> dropped_tables;
   for (const Operation& operation : record) {
     if (operation.type == OperationType::kAttachPacks) continue;  // The checkpoint auditor traces the packs.
+    if (operation.type == OperationType::kSetLogTime || operation.type == OperationType::kExpireRow) {
+      FSTORE_RETURN_IF_ERROR(apply_expiry(operation));
+      continue;
+    }
     // A sorted record has its rows after the drop of their table.
     if (!operation.changes_schema() && dropped_tables.contains(operation.table)) continue;
     if (operation.type == OperationType::kDropTable) dropped_tables.insert(operation.table);
@@ -130,6 +133,24 @@ std::vector<Position> DatabaseModel::list_positions_after(Position position) con
   std::vector<Position> positions;
   for (auto entry = effects_.upper_bound(position); entry != effects_.end(); ++entry) positions.push_back(entry->first);
   return positions;
+}
+
+Status DatabaseModel::apply_expiry(const Operation& operation) {
+  const uint64_t log_time_ms = get_log_time_ms(position_);
+  if (operation.type == OperationType::kSetLogTime) {
+    log_times_ms_[position_] = operation.deadline_ms;
+    if (operation.deadline_ms >= log_time_ms) return {};
+    return make_error(ErrorCode::kCorrupt, "the log time falls from {} to {}", log_time_ms, operation.deadline_ms);
+  }
+  if (find_row(operation.table, operation.key, position_, 0) == nullptr || !tables_.at(operation.table).name ||
+      find_value(operation.table, operation.key, position_)) {
+    return make_error(ErrorCode::kCorrupt, "table {} has no expired row {}", operation.table, operation.key);
+  }
+  Table& table = tables_.at(operation.table);
+  table.rows[std::string(operation.key)].emplace_back(position_, std::nullopt);
+  table.write_positions.push_back(position_);
+  swept_tables_[position_].insert(*table.name);
+  return {};
 }
 
 Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Position position) {
@@ -148,9 +169,14 @@ Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Posi
   const std::string value(operation.value);
   if (!operation.changes_schema()) {
     const bool is_put = operation.type == OperationType::kPutRow;
-    table.rows[key].emplace_back(position, is_put ? std::optional(value) : std::nullopt);
+    table.rows[key].emplace_back(position,
+                                 is_put ? std::optional(StoredRow{value, operation.deadline_ms}) : std::nullopt);
     table.write_positions.push_back(position);
-    return Mutation{is_put ? Type::kPutRow : Type::kDeleteRow, name, key, value};
+    return Mutation{.type = is_put ? Type::kPutRow : Type::kDeleteRow,
+                    .table = name,
+                    .key = key,
+                    .value = value,
+                    .expiry = make_expiry(operation.deadline_ms)};
   }
 
   if (!is_creation) names_[name].emplace_back(position, std::nullopt);
@@ -162,7 +188,7 @@ Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Posi
   table.name = new_name;
   if (is_attachment) {
     for (const auto& [row_key, row_value] : imported_rows_.at(operation.table)) {
-      table.rows[row_key].emplace_back(position, row_value);
+      table.rows[row_key].emplace_back(position, StoredRow{row_value});
     }
     table.write_positions.push_back(position);
     return Mutation{Type::kAttachTable, new_name, std::to_string(operation.table)};
@@ -217,18 +243,48 @@ std::optional<TableId> DatabaseModel::find_table(std::string_view name, Position
   return find_entry<TableId>(names_, name, position);
 }
 
+const DatabaseModel::StoredRow* DatabaseModel::find_row(TableId table, std::string_view key, Position position,
+                                                        Position time_position) const {
+  const auto entry = tables_.find(table);
+  if (entry == tables_.end()) return nullptr;
+  const auto versions = entry->second.rows.find(key);
+  const StoredRow* row = versions == entry->second.rows.end() ? nullptr : find_version(versions->second, position);
+  return row != nullptr && row->deadline_ms >= get_log_time_ms(time_position) ? row : nullptr;
+}
+
 std::optional<std::string_view> DatabaseModel::find_value(TableId table, std::string_view key,
                                                           Position position) const {
-  const auto entry = tables_.find(table);
-  return entry == tables_.end() ? std::nullopt : find_entry<std::string_view>(entry->second.rows, key, position);
+  const StoredRow* row = find_row(table, key, position, position);
+  return row != nullptr ? std::optional<std::string_view>(row->value) : std::nullopt;
 }
 
 std::vector<std::pair<std::string_view, TableId>> DatabaseModel::list_tables(Position position) const {
   return list_entries<TableId>(names_, position);
 }
 
-DatabaseModel::Rows DatabaseModel::list_rows(TableId table, Position position) const {
-  return list_entries<std::string_view>(tables_.at(table).rows, position);
+DatabaseModel::Rows DatabaseModel::list_stored_rows(TableId table, Position position) const {
+  Rows rows;
+  for (const auto& [key, versions] : tables_.at(table).rows) {
+    if (const StoredRow* row = find_version(versions, position)) rows.emplace_back(key, row->value);
+  }
+  return rows;
+}
+
+DatabaseModel::Rows DatabaseModel::list_visible_rows(TableId table, Position position) const {
+  Rows rows = list_stored_rows(table, position);
+  if (get_log_time_ms(position) == 0) return rows;
+  std::erase_if(rows, [&](const auto& row) { return !find_value(table, row.first, position); });
+  return rows;
+}
+
+bool DatabaseModel::has_deadlines() const {
+  const auto has_deadline = [](const auto& entry) {
+    const std::optional<StoredRow>& row = entry.second.back().second;
+    return row && row->deadline_ms != kNoDeadlineMs;
+  };
+  return std::ranges::any_of(tables_, [&](const auto& entry) {
+    return entry.second.name && std::ranges::any_of(entry.second.rows, has_deadline);
+  });
 }
 
 bool DatabaseModel::is_table_written(TableId table, Position after, Position through) const {
@@ -238,6 +294,9 @@ bool DatabaseModel::is_table_written(TableId table, Position after, Position thr
 }
 
 bool DatabaseModel::changes_tables(Position position, std::string_view prefix) const {
+  if (const auto swept = swept_tables_.find(position); swept != swept_tables_.end()) {
+    return std::ranges::any_of(swept->second, [&](const std::string& name) { return name.starts_with(prefix); });
+  }
   return std::ranges::any_of(effects_.at(position), [&](const Mutation& mutation) {
     return mutation.type != Type::kChangeLease &&
            (mutation.table.starts_with(prefix) ||
@@ -245,47 +304,61 @@ bool DatabaseModel::changes_tables(Position position, std::string_view prefix) c
   });
 }
 
-std::string_view DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position,
-                                                     std::vector<int64_t>* incremented_values) const {
+DatabaseModel::Evaluation DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position,
+                                                              Position time_position) const {
   // The transaction's own changes. Its new tables get ids that the log never uses.
   std::map<std::string_view, std::optional<TableId>> names;
-  std::map<std::pair<TableId, std::string_view>, std::optional<std::string>> rows;
+  std::map<std::pair<TableId, std::string_view>, std::optional<Mutation>> rows;
   TableId next_table_id = UINT64_MAX;
   const auto edit_name = [&](std::string_view name) -> std::optional<TableId>& {
     return names.try_emplace(name, find_table(name, position)).first->second;
   };
+  const auto edit_row = [&](TableId table, std::string_view key) -> std::optional<Mutation>& {
+    const auto [entry, is_new] = rows.try_emplace({table, key});
+    if (const StoredRow* row = is_new ? find_row(table, key, position, time_position) : nullptr) {
+      entry->second = {.type = Type::kPutRow, .value = row->value, .expiry = make_expiry(row->deadline_ms)};
+    }
+    return entry->second;
+  };
+  Evaluation evaluation;
+  Transaction& effect = evaluation.effect;
   for (const Mutation& mutation : transaction) {
-    if (mutation.type == Type::kChangeLease && !is_lease_change_valid(mutation, position)) return "CONFLICT";
-    // No step of an import's commit depends on a table that it replaces.
-    if (mutation.type == Type::kChangeLease || mutation.type == Type::kReplaceTable) continue;
-    std::optional<TableId>& table = edit_name(mutation.table);
-    if (mutation.type == Type::kCreateTable || mutation.type == Type::kAttachTable) {
-      if (table) return "EXISTS";
-      table = next_table_id--;
+    if (mutation.type == Type::kChangeLease) {
+      if (!is_lease_change_valid(mutation, position)) return {"CONFLICT"};
+      effect.push_back(mutation);
       continue;
     }
-    if (!table) return "NOTABLE";
-    std::optional<std::string>& value =
-        rows.try_emplace({*table, mutation.key}, find_value(*table, mutation.key, position)).first->second;
-    if (const std::string_view code = update_row(mutation, value, incremented_values); !code.empty()) return code;
-    if (mutation.type == Type::kDropTable) table.reset();
-    if (mutation.type == Type::kTruncateTable) table = next_table_id--;
-    if (mutation.type == Type::kRenameTable) {
-      if (edit_name(mutation.value)) return "EXISTS";
+    std::optional<TableId>& table = edit_name(mutation.table);
+    if (mutation.type == Type::kCreateTable || mutation.is_attachment()) {
+      if (table && mutation.type != Type::kReplaceTable) return {"EXISTS"};
+      if (table) effect.push_back({Type::kDropTable, mutation.table});
+      effect.push_back({mutation.is_attachment() ? Type::kAttachTable : mutation.type, mutation.table, mutation.key});
+      table = next_table_id--;
+    } else if (!table) {
+      return {"NOTABLE"};
+    } else if (mutation.type == Type::kRenameTable) {
+      if (edit_name(mutation.value)) return {"EXISTS"};
       edit_name(mutation.value).swap(table);
+      effect.push_back(mutation);
+    } else if (mutation.changes_schema()) {
+      effect.push_back({Type::kDropTable, mutation.table});
+      table.reset();
+      if (mutation.type == Type::kDropTable) continue;
+      effect.push_back({Type::kCreateTable, mutation.table});
+      table = next_table_id--;
+    } else if (const std::string_view code = update_row(mutation, edit_row(*table, mutation.key), evaluation);
+               !code.empty()) {
+      return {code};
     }
   }
-  return "";
+  effect = normalize_effect(effect);
+  return evaluation;
 }
 
 bool DatabaseModel::is_record_of(const Transaction& transaction, Position position) const {
-  const auto get_fields = [](const Mutation& mutation) {
-    return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
-  };
-  std::vector<int64_t> values;
-  return effects_.contains(position) && evaluate_transaction(transaction, position - 1, &values).empty() &&
-         std::ranges::equal(normalize_effect(get_effect(transaction, *this, position - 1, values)),
-                            effects_.at(position), {}, get_fields, get_fields);
+  if (!effects_.contains(position)) return false;
+  const Evaluation evaluation = evaluate_transaction(transaction, position - 1, position);
+  return evaluation.error_code.empty() && std::ranges::equal(evaluation.effect, effects_.at(position), matches_change);
 }
 
 }  // namespace fstore::simulation

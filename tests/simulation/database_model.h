@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,10 +21,15 @@ Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId le
 // The magnitude of MIN and MAX in every increment.
 inline constexpr int64_t kIncrementBound = 4;
 
+// A row is *stored* until a record deletes it, and *visible* until then or until the log time passes its deadline.
 // In its transactions, the `key` of an imported table is its id, and the `value` of an increment its delta, in decimal.
 class DatabaseModel {
  public:
   using Rows = std::vector<std::pair<std::string_view, std::string_view>>;
+  struct StoredRow {
+    std::string value;
+    uint64_t deadline_ms = kNoDeadlineMs;
+  };
   struct LeaseVersion {
     Lease lease;
     Position position = 0;  // Of the record that made it.
@@ -46,11 +52,21 @@ class DatabaseModel {
   }
 
   [[nodiscard]] std::optional<TableId> find_table(std::string_view name, Position position) const;
+  [[nodiscard]] uint64_t get_log_time_ms(Position position) const {
+    return std::prev(log_times_ms_.upper_bound(position))->second;
+  }
+  // Null unless the row is stored at `position`, and has not expired at the log time of `time_position`.
+  [[nodiscard]] const StoredRow* find_row(TableId table, std::string_view key, Position position,
+                                          Position time_position) const;
+  // Of a visible row.
   [[nodiscard]] std::optional<std::string_view> find_value(TableId table, std::string_view key,
                                                            Position position) const;
-  // Both are sorted by name or key.
+  // These three are sorted by name or key.
   [[nodiscard]] std::vector<std::pair<std::string_view, TableId>> list_tables(Position position) const;
-  [[nodiscard]] Rows list_rows(TableId table, Position position) const;
+  [[nodiscard]] Rows list_stored_rows(TableId table, Position position) const;
+  [[nodiscard]] Rows list_visible_rows(TableId table, Position position) const;
+  // True if a stored row has a deadline at the newest position.
+  [[nodiscard]] bool has_deadlines() const;
   [[nodiscard]] bool is_table_written(TableId table, Position after, Position through) const;
   // True if the record at `position` changes a table whose name starts with `prefix`, before or after that record.
   [[nodiscard]] bool changes_tables(Position position, std::string_view prefix) const;
@@ -60,22 +76,29 @@ class DatabaseModel {
   // The leases that the record at `position` ends, as they were until then. Empty if the record does anything else.
   [[nodiscard]] std::vector<LeaseVersion> list_ended_leases(Position position) const;
 
-  // The error code with which `transaction` fails on the state at `position`, or "". The results of its increments are
-  // appended to `incremented_values`.
-  std::string_view evaluate_transaction(const Transaction& transaction, Position position,
-                                        std::vector<int64_t>* incremented_values = nullptr) const;
+  struct Evaluation {
+    std::string_view error_code;  // Empty if the transaction succeeds. The other fields require that.
+    std::vector<int64_t> incremented_values;
+    Transaction effect;  // In the form of a record, except that a deadline may be relative.
+  };
+  // Evaluates `transaction` on the state at `position`, with the log time of `time_position`.
+  [[nodiscard]] Evaluation evaluate_transaction(const Transaction& transaction, Position position,
+                                                Position time_position) const;
   // True if `transaction` is valid just before `position`, and the record there is exactly its effect.
   [[nodiscard]] bool is_record_of(const Transaction& transaction, Position position) const;
+  // Empty for a record that only advances the log time or deletes expired rows.
+  [[nodiscard]] const Transaction& get_effect(Position position) const { return effects_.at(position); }
 
  private:
   template <typename T>
   using Versions = std::map<std::string, std::vector<std::pair<Position, std::optional<T>>>, std::less<>>;
   struct Table {
     std::optional<std::string> name;  // At the newest position.
-    Versions<std::string> rows;
+    Versions<StoredRow> rows;
     std::vector<Position> write_positions;
   };
 
+  Status apply_expiry(const Operation& operation);
   Result<Mutation> apply_operation(const Operation& operation, Position position);
   Result<Mutation> apply_lease_change(const Lease& lease, Position position);
   [[nodiscard]] bool is_lease_change_valid(const Mutation& mutation, Position position) const;
@@ -85,7 +108,9 @@ class DatabaseModel {
   Versions<TableId> names_;
   std::map<TableId, Table> tables_;
   Position position_ = 0;
-  std::map<Position, Transaction> effects_;  // The records, with names in the place of ids.
+  std::map<Position, uint64_t> log_times_ms_{{0, 0}};
+  std::map<Position, std::set<std::string>> swept_tables_;  // Those whose expired rows the record deletes.
+  std::map<Position, Transaction> effects_;                 // The records, with names in the place of ids.
 };
 
 }  // namespace fstore::simulation

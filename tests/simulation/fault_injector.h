@@ -20,6 +20,8 @@ class FaultInjector {
   void stop_faults();
   // A scripted fault, for after stop_faults().
   Task<> write_after_late_seal();
+  // Called after start_faults().
+  void start_clock_faults() { tasks_.spawn(step_wall_clocks()); }
   // The next checkpoint leaves a compaction unfinished.
   void observe_merge_step() { merge_stepped_.notify_all(); }
   StoreFaults& get_store_faults() { return store_faults_; }
@@ -44,6 +46,7 @@ class FaultInjector {
 
   Task<> run_schedule();
   Task<> interrupt_compactions();
+  Task<> step_wall_clocks();
   Task<> start_node_late(size_t index);
   Task<> drain_node(size_t index);
   Task<> pause_node(size_t index);
@@ -95,6 +98,7 @@ class FaultInjector {
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;
+  Duration clock_offset_ = -3500s;  // Of the last started node.
   Signal merge_stepped_;
   std::deque<DatabaseCopy> copies_;
   TaskGroup tasks_;

@@ -98,6 +98,7 @@ Status FeedConsumer::apply_batch(const Value& reply, size_t limit) {
 
 Status FeedConsumer::apply_record(Position position, const std::vector<Value>& changes) {
   std::set<std::string> imported_tables;
+  std::map<std::pair<std::string, std::string>, uint64_t> deadlines_ms;
   for (const Value& change : changes) {
     const std::string& kind = change.elements.at(0).text;
     const std::string& name = change.elements.at(1).text;
@@ -109,10 +110,13 @@ Status FeedConsumer::apply_record(Position position, const std::vector<Value>& c
     }
     std::map<std::string, std::string>& rows = tables_[name];
     if (kind == "put") rows[key] = value;
+    if (kind == "put")
+      deadlines_ms[{name, key}] = change.elements.size() > 4 ? change.elements[4].integer : kNoDeadlineMs;
     if (kind == "del" || kind == "expire") rows.erase(key);
     if (kind == "import") imported_tables.insert(name);
     if (kind == "rename") tables_[value] = std::move(rows);
     if (kind != "rename" && kind != "drop") continue;
+    deadlines_ms.clear();
     tables_.erase(name);
     if (imported_tables.erase(name) > 0 && kind == "rename") imported_tables.insert(value);
   }
@@ -121,6 +125,11 @@ Status FeedConsumer::apply_record(Position position, const std::vector<Value>& c
     if (expected.contains(name)) tables_[name] = expected.at(name);
   }
   if (changes.empty() || tables_ != expected) return make_violation("the tables differ at position {}", position);
+  for (const auto& [row, deadline_ms] : deadlines_ms) {
+    const auto* stored = model_.find_row(model_.find_table(row.first, position).value(), row.second, position, 0);
+    if (stored == nullptr || stored->deadline_ms == deadline_ms) continue;
+    return make_violation("row {} has another deadline at position {}", row.second, position);
+  }
   return {};
 }
 
@@ -134,7 +143,7 @@ FeedConsumer::Tables FeedConsumer::list_model_tables(Position position) const {
   Tables tables;
   for (const auto& [name, table] : model_.list_tables(position)) {
     if (!name.starts_with(prefix_)) continue;
-    const DatabaseModel::Rows rows = model_.list_rows(table, position);
+    const DatabaseModel::Rows rows = model_.list_stored_rows(table, position);
     tables[std::string(name)] = {rows.begin(), rows.end()};
   }
   return tables;

@@ -17,6 +17,7 @@ std::vector<CommandLine> Request::get_commands() const {
   static constexpr std::array kNames = {
       "", "ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN", "SNAPSHOT.END", "INFO", "PROMOTE"};
   CommandLine command{is_count ? "ROW.COUNT" : kNames[static_cast<size_t>(type)]};
+  if (is_time_to_live) command = {"ROW.TTL"};
   if (type == Type::kMultiGet) command.push_back(std::to_string(rows.size()));
   for (const RowName& row : rows) {
     command.push_back(row.table);

@@ -31,7 +31,8 @@ struct Request {
   size_t limit = 0;
   bool is_reversed = false;
   bool is_keys_only = false;
-  bool is_count = false;  // Of the keys of a scan without a limit.
+  bool is_time_to_live = false;  // Of the row of a get.
+  bool is_count = false;         // Of the keys of a scan without a limit.
   std::optional<Position> after;
   std::optional<Duration> max_staleness;
   bool is_latest = false;

@@ -37,7 +37,7 @@ std::optional<Elements> evaluate_read(const Request& request, const DatabaseMode
       elements.push_back(model.find_value(*table, row.key, position));
       continue;
     }
-    DatabaseModel::Rows rows = model.list_rows(*table, position);
+    DatabaseModel::Rows rows = model.list_visible_rows(*table, position);
     if (request.is_reversed) std::ranges::reverse(rows);
     std::erase_if(rows, [&](const auto& entry) { return !is_in_range(request, entry.first); });
     if (!request.is_count) rows.resize(std::min(rows.size(), request.limit));
@@ -197,23 +197,48 @@ class HistoryChecker {
     if (!position) return;
     const Transaction& transaction = event.exchange->request.transaction;
     const Response& response = *event.response;
-    if (const std::string_view code = response.get_error_code(); !code.empty()) {
+    const std::string_view code = response.get_error_code();
+    DatabaseModel::Evaluation evaluation = model_.evaluate_transaction(transaction, *position, *position);
+    // Like a failure, a change of a missing row's deadline has no record.
+    if (!code.empty() || (evaluation.error_code.empty() && evaluation.effect.empty())) {
       require_position(event, *position, find_visible_position(response.arrival_time), "write-order");
       if (code == "CONFLICT" && response.value.text.find("was discarded") != std::string::npos) {
         return require_condition(event, store_.may_be_released(std::stoul(transaction.front().table)), "write-failure");
       }
-      return require_condition(event, model_.evaluate_transaction(transaction, *position) == code, "write-failure");
+      return require_condition(event, evaluation.error_code == code, "write-failure");
     }
     require_condition(event,
                       model_.is_record_of(transaction, *position) && acknowledged_records_.insert(*position).second,
                       "acknowledged-write");
-    std::vector<int64_t> values;
-    model_.evaluate_transaction(transaction, *position - 1, &values);
-    require_condition(event, list_incremented_values(event.exchange->request, response.value) == values,
+    if (verdict_.get_violation()) return;
+    evaluation = model_.evaluate_transaction(transaction, *position - 1, *position);
+    require_condition(event,
+                      list_incremented_values(event.exchange->request, response.value) == evaluation.incremented_values,
                       "acknowledged-write");
+    check_deadlines(event, evaluation.effect, model_.get_effect(*position));
     require_position(event, *position, find_visible_position(response.arrival_time) + 1, "write-order");
     require_position(event, *position, previous_position + 1, "session-order");
     acknowledged_.add_observation(response.reply_time, *position);
+  }
+
+  // A time to live counts from a true time between the write's arrival and its reply.
+  void check_deadlines(const Event& event, const Transaction& expected, const Transaction& actual) {
+    for (size_t index = 0; index < expected.size(); ++index) {
+      if (expected[index].expiry.kind != Expiry::Kind::kRelative) continue;
+      const TimePoint start_time(std::chrono::milliseconds(actual[index].expiry.ms - expected[index].expiry.ms));
+      const Duration tolerance = store_.get_log_time_tolerance();
+      if (start_time + tolerance >= event.response->arrival_time &&
+          start_time - tolerance <= event.response->reply_time)
+        continue;
+      verdict_.report_violation("deadline", "{}; its time to live counts from {}",
+                                event.connection->describe_exchange(*event.exchange), format_time(start_time));
+    }
+  }
+
+  [[nodiscard]] bool is_expected_time_to_live(const Request::RowName& row, Position position, int64_t ms) const {
+    const auto* stored = model_.find_row(model_.find_table(row.table, position).value(), row.key, position, position);
+    if (stored == nullptr || stored->deadline_ms == kNoDeadlineMs) return ms == (stored != nullptr ? -1 : -2);
+    return ms + model_.get_log_time_ms(position) == stored->deadline_ms;
   }
 
   void check_read(const Event& event) {
@@ -242,8 +267,12 @@ class HistoryChecker {
     const std::optional<Elements> expected = evaluate_read(request, model_, *position);
     if (!expected) return require_condition(event, response.get_error_code() == "NOTABLE", "read-result");
     const std::vector<Value>& fields = response.value.elements;
-    require_condition(event, fields.size() == 3 && is_expected_result(request, fields[2], *expected), "read-result");
-    if (fields.size() != 3) return;
+    if (fields.size() != 3) return require_condition(event, false, "read-result");
+    require_condition(event,
+                      request.is_time_to_live
+                          ? is_expected_time_to_live(request.rows.front(), *position, fields[2].integer)
+                          : is_expected_result(request, fields[2], *expected),
+                      "read-result");
     const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);
     require_condition(
         event,
@@ -256,7 +285,9 @@ class HistoryChecker {
   void check_unacknowledged_records() {
     matched_records_.resize(indeterminate_writes_.size());
     for (const Position position : model_.list_positions_after(0)) {
-      if (acknowledged_records_.contains(position) || store_.is_due_expiry(position)) continue;
+      if (acknowledged_records_.contains(position) || model_.get_effect(position).empty() ||
+          store_.is_due_expiry(position))
+        continue;
       if (std::set<size_t> visited_writes; !match_record(position, visited_writes)) {
         return verdict_.report_violation("refused-write", "no write with an unknown outcome explains position {}",
                                          position);

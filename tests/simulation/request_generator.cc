@@ -30,6 +30,8 @@ Request RequestGenerator::generate_write() {
       add_schema_command(request);
     } else if (random_.draw_chance(0.25)) {
       random_.draw_chance(0.6) ? add_comparison_command(request) : add_increment_command(request);
+    } else if (max_time_to_live_ && random_.draw_chance(0.2)) {
+      add_expiry_command(request);
     } else {
       add_row_command(request);
     }
@@ -41,9 +43,12 @@ void RequestGenerator::add_row_command(Request& request) {
   const bool is_put = random_.draw_chance(0.8);
   const std::string table = draw_table();
   CommandLine& command = request.write_commands.emplace_back(CommandLine{is_put ? "ROW.PUT" : "ROW.DEL", table});
+  const Expiry expiry = is_put ? draw_expiry() : Expiry();
+  if (expiry.kind != Expiry::Kind::kNever) command = {"ROW.PUTEX", table, std::to_string(expiry.ms)};
   for (size_t row_count = random_.draw_scaled(1, max_batch_row_count_); row_count > 0; --row_count) {
-    const Mutation& mutation = request.transaction.emplace_back(is_put ? Type::kPutRow : Type::kDeleteRow, table,
-                                                                draw_key(), is_put ? draw_value() : "");
+    Mutation& mutation = request.transaction.emplace_back(is_put ? Type::kPutRow : Type::kDeleteRow, table, draw_key(),
+                                                          is_put ? draw_value() : "");
+    mutation.expiry = expiry;
     command.push_back(mutation.key);
     if (is_put) command.push_back(mutation.value);
   }
@@ -61,8 +66,24 @@ void RequestGenerator::add_comparison_command(Request& request) {
     if (value) command.emplace_back(*value);
   };
   add_mutation(expected ? Type::kExpectValue : Type::kExpectAbsent, expected ? "EXPECT" : "ABSENT", expected);
-  random_.draw_chance(0.8) ? add_mutation(Type::kPutRow, "PUT", draw_value())
-                           : add_mutation(Type::kDeleteRow, "DEL", std::nullopt);
+  if (!random_.draw_chance(0.8)) return add_mutation(Type::kDeleteRow, "DEL", std::nullopt);
+  add_mutation(Type::kPutRow, "PUT", draw_value());
+  const Expiry expiry = request.transaction.back().expiry = draw_expiry();
+  if (expiry.kind != Expiry::Kind::kNever) command.insert(command.end(), {"PX", std::to_string(expiry.ms)});
+}
+
+void RequestGenerator::add_expiry_command(Request& request) {
+  const std::string table = draw_table();
+  const std::string key = random_.draw_chance(0.8) ? draw_key() : "n1";
+  const Expiry expiry = draw_expiry();
+  request.transaction.push_back({.type = Type::kUpdateRow, .table = table, .key = key, .expiry = expiry});
+  request.write_commands.push_back(
+      {"ROW.EXPIRE", table, key, expiry.kind == Expiry::Kind::kNever ? "NEVER" : std::to_string(expiry.ms)});
+}
+
+Expiry RequestGenerator::draw_expiry() {
+  if (!max_time_to_live_ || random_.draw_chance(0.5)) return {};
+  return Expiry::after(random_.draw_scaled(1, to_milliseconds(*max_time_to_live_)));
 }
 
 void RequestGenerator::add_increment_command(Request& request) {
@@ -95,6 +116,7 @@ void RequestGenerator::add_schema_command(Request& request) {
 Request RequestGenerator::generate_read(Position seen_position) {
   using enum Request::Type;
   Request request{random_.draw_value({kGet, kGet, kGet, kMultiGet, kScan, kScan, kList})};
+  request.is_time_to_live = max_time_to_live_ && request.type == kGet && random_.draw_chance(0.4);
   const bool is_list = request.type == kList;
   const size_t row_count = request.type == kMultiGet ? random_.draw_integer(1, 5) : 1;
   while (!is_list && request.rows.size() < row_count) request.rows.push_back({draw_table(), draw_key()});

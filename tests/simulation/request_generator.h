@@ -12,6 +12,7 @@ class RequestGenerator {
  public:
   RequestGenerator(const DatabaseModel& model, uint64_t seed);
 
+  void enable_expiry() { max_time_to_live_ = random_.draw_duration(200ms, 8s); }
   Request generate_write();
   // `seen_position` is the highest that the client has seen.
   Request generate_read(Position seen_position);
@@ -24,8 +25,11 @@ class RequestGenerator {
   void add_row_command(Request& request);
   void add_comparison_command(Request& request);
   void add_increment_command(Request& request);
+  void add_expiry_command(Request& request);
   void add_schema_command(Request& request);
   void add_read_options(Request& request, Position seen_position);
+  // In seeds with expiring rows, half of the results are not kNever.
+  Expiry draw_expiry();
 
   const DatabaseModel& model_;
   Random random_;
@@ -35,6 +39,7 @@ class RequestGenerator {
   size_t max_batch_row_count_;
   double schema_change_probability_;
   double option_probability_;
+  std::optional<Duration> max_time_to_live_;
   uint64_t value_count_ = 0;
 };
 

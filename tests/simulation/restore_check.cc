@@ -95,7 +95,7 @@ class RestoreCheck {
     TableRows tables;
     for (const auto& [name, table] : model_.list_tables(position_)) {
       if (!name.starts_with(prefix_)) continue;
-      const DatabaseModel::Rows rows = model_.list_rows(table, position_);
+      const DatabaseModel::Rows rows = model_.list_stored_rows(table, position_);
       tables[std::string(name)] = RowModel(rows.begin(), rows.end());
     }
     return tables;

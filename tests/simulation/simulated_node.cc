@@ -59,6 +59,7 @@ void SimulatedNode::start(Duration clock_offset) {
   Process::Executors executors;
   for (VirtualExecutor*& executor : executors) executor = &scheduler_.create_executor(clock_offset);
   process_ = std::make_unique<Process>(*this, executors);
+  set_wall_clock_error(wall_clock_error_);
   process_->node.start();
   network_.set_bucket(get_address(), &store_.get_bucket());
   network_.listen_for_clients(get_address(), [&process = *process_](std::unique_ptr<Channel> channel, ChannelKind) {
@@ -78,6 +79,12 @@ void SimulatedNode::start(Duration clock_offset) {
       });
     });
   });
+}
+
+void SimulatedNode::set_wall_clock_error(Duration error) {
+  wall_clock_error_ = error;
+  if (!is_running()) return;
+  for (VirtualExecutor* executor : process_->executors) executor->set_wall_clock_error(error);
 }
 
 void SimulatedNode::crash() {

@@ -23,6 +23,8 @@ class SimulatedNode {
 
   // Requires that it is not running. Its clock reads the scheduler's time plus `clock_offset`.
   void start(Duration clock_offset = {});
+  // It also applies to later processes.
+  void set_wall_clock_error(Duration error);
   // Peers and clients see their connections close. Store requests in flight still take effect. Does nothing if it is
   // not running. Not called from one of its own executors.
   void crash();
@@ -78,6 +80,7 @@ class SimulatedNode {
   SessionOptions session_options_;
   std::mt19937_64 random_;
   uint64_t start_count_ = 0;
+  Duration wall_clock_error_{};
   TimePoint start_time_;
   std::unique_ptr<Process> process_;
 };

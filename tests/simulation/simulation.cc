@@ -22,6 +22,8 @@ constexpr Duration kInspectionInterval = 100ms;
 // A node that was deposed repeatedly waits up to 32 failover timeouts before it takes over again.
 constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kDegradedTimeout = 600s;
+// A wall clock that is this close to the store's is trusted.
+constexpr Duration kWrongClockTolerance = 3s;
 constexpr uint64_t kMaxStepCount = 5'000'000;
 constexpr size_t kMaxTakeoversPerNode = 2;
 constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
@@ -38,6 +40,9 @@ constexpr std::array kBranchesDuringCompactions = {"merge forced by a purge",
 bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0; }
 bool has_history(const ClusterOptions& options) { return options.seed % 3 == 0; }
 bool has_feed(const ClusterOptions& options) { return options.seed % 7 < 3; }
+bool has_expiry(const ClusterOptions& options) { return options.seed % 11 < 4; }
+// The checks of the history compare the primary's times with the true time.
+bool has_clock_faults(const ClusterOptions& options) { return options.seed % 11 < 2 && !has_history(options); }
 bool has_backups(const ClusterOptions& options) { return options.seed % 5 == 0; }
 
 ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
@@ -91,6 +96,7 @@ ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
     options.log_node_count = random.draw_integer(quorum::kMemberCount, 6);
     if (random.draw_chance(0.9)) options.node.new_database_format = kNewestStoredFormat;
   }
+  if (has_expiry(options)) options.node.new_database_format = kNewestStoredFormat;
   return options;
 }
 
@@ -173,6 +179,11 @@ class Simulation {
   Task<Status> run_phases() {
     faults_.start_faults();
     if (log_faults_) log_faults_->start_faults();
+    if (has_expiry(options_)) workload_.enable_expiry();
+    if (has_clock_faults(options_)) {
+      store_.set_log_time_tolerance(kWrongClockTolerance);
+      faults_.start_clock_faults();
+    }
     if (has_routers_) workload_.start_routers();
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();

@@ -57,6 +57,9 @@ class StoreAuditor {
   [[nodiscard]] bool may_be_released(LeaseId lease) const { return released_leases_.contains(lease); }
   // Those of the first checkpoint that knew `lease`. Null until there is one.
   [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
+  // How far the log time may be from the true time.
+  [[nodiscard]] Duration get_log_time_tolerance() const { return log_time_tolerance_; }
+  void set_log_time_tolerance(Duration tolerance) { log_time_tolerance_ = tolerance; }
   // Of all tables in the newest checkpoint.
   [[nodiscard]] size_t count_runs() const;
   // Of the primary of the term before the root's.
@@ -96,6 +99,7 @@ class StoreAuditor {
   std::map<Position, uint64_t> record_hashes_;
   std::map<Position, TimePoint> commit_times_;
   std::map<Position, uint64_t> send_times_ms_;
+  Duration log_time_tolerance_ = 2ms;
   LeaseId last_stored_lease_ = 0;
   std::set<LeaseId> releasable_leases_;
   std::set<LeaseId> released_leases_;

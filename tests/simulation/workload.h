@@ -16,6 +16,7 @@ class Workload {
 
   // Called before start_clients(). The routers have faults of their own until stop_clients().
   void start_routers();
+  void enable_expiry() { generator_.enable_expiry(); }
   void start_clients();
   void start_hot_row_client();
   void start_history_clients();

@@ -90,9 +90,11 @@ std::optional<Change> ChangeWindow::apply_operation(const Operation& operation, 
     case kPutRow:
       change.key = operation.key;
       change.value = operation.value;
+      if (operation.deadline_ms != kNoDeadlineMs) change.deadline_ms = operation.deadline_ms;
       return change;
     case kDeleteRow:
-      change.kind = ChangeKind::kDelete;
+    case kExpireRow:
+      change.kind = operation.type == kDeleteRow ? ChangeKind::kDelete : ChangeKind::kExpire;
       change.key = operation.key;
       return change;
     case kCreateTable:
