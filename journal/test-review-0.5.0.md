@@ -30,12 +30,14 @@ A model that had no part in those changes read every hunk that removes a line fr
 
 ## Tests with log nodes
 
-No scenario or audit is skipped with `--log-nodes` any more. Of 143 tests of the tools, 14 failed with it, and none through a defect of the product:
+No scenario or audit is skipped with `--log-nodes` any more. Of about 270 tests of the tools, 26 failed with it. One showed a defect: if the primary could not store the checkpoint of a lease,
+`fstore copy` refused to go on without one, although that primary could confirm that the store had every write. It now asks. The others were premises of the tests:
 
 | Cause | Change |
 | --- | --- |
 | The harness enabled log nodes on the default prefix, or in format 4 | It uses the primary's prefix, and leaves format 4 alone. The two audits that start in format 4 enable them after their upgrade. |
 | `fstore copy` refuses after a crash; `fstore status` reports that no follower is promotable | The tests expect that. |
-| A test counted on one segment per write | It waits for the store between writes. |
+| Tests counted on one segment per write, or on a stalled PUT to delay a commit | They wait for the store between writes, or also pause the log nodes. |
+| Two tests are about reading the store's log without a primary | They keep log nodes off. |
 | A rolled-back or duplicated root names an erased generation | The tests accept the loss, as the manual now says. |
 | Scenarios expected proofs from the store, or writes that fail without it | With log nodes they demand a refusal or the complete answer, and writes and `LATEST` during an outage. |

@@ -15,6 +15,8 @@ def copy_and_read_tables(cluster, **options):
 
 
 def restart_as_follower(node):
+    if node.has_info(log_commits_on="log_nodes"):  # After a crash, a follower would need a primary.
+        assert node.stop() == 0
     node.arguments[1] = "follower"
     node.restart()
     node.wait_until_serving()

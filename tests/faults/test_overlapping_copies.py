@@ -65,6 +65,7 @@ def test_late_deletions_of_a_run_that_went_back_spare_the_next_backup(cluster):
 
 
 def test_source_that_lost_the_end_of_its_log_does_not_roll_the_backup_back(cluster):
+    cluster.uses_log_nodes = False  # With them, a copy without a primary needs --position.
     primary = cluster.start_primary(checkpoint_interval="1h", create_history="1h")
     url = format_backup_url(cluster.store_port)
     position = write_tables(primary.connect(), OLD_TABLES)

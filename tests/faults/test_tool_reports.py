@@ -116,7 +116,9 @@ def test_verification_names_each_damaged_segment_of_the_history(cluster, damages
     for term in (1, 2):
         primary = cluster.start_primary(create_history="1h", checkpoint_interval="50ms")
         client = primary.connect()
-        primary.wait_for_checkpoint(max(client.write("TABLE.CREATE", f"{term}-{index}") for index in range(10)))
+        primary.wait_for_checkpoint(
+            max(client.write_to_store("TABLE.CREATE", f"{term}-{index}") for index in range(10))
+        )
         primary.kill()
     first_keys, second_keys = (sorted(cluster.store.list_objects(f"log/{term:010}/")) for term in (1, 2))
     missing_keys = {first_keys[3], second_keys[6]}

@@ -180,9 +180,14 @@ def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_e
     stall_upload(cluster, 0)
     importer = start_command(cluster, "import", path, **options)
     cluster.page_store.wait_for_injections(1)
+    client.write("LOG.WAIT", primary.get_info()["applied_position"], "WAIT", 30_000)
+    for node in cluster.log_nodes:
+        node.pause()
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "log/"})
     cluster.page_store.wait_for_injections(1)
     importer.kill()
+    for node in cluster.log_nodes:
+        node.resume()
     cluster.page_store.set_faults()
     wait_until(lambda: read_tables(client), "the commit is applied")
     client.write("ROW.PUT", "t", "key", "later")

@@ -106,6 +106,12 @@ class Client:
         assert acknowledgements == ["OK"] + ["QUEUED"] * len(commands), acknowledgements
         return reply
 
+    def write_to_store(self, *arguments: Argument) -> int:
+        """Also waits until the store has the write, so that the next one is in another segment even with log nodes."""
+        position = self.write(*arguments)
+        self.write("LOG.WAIT", position, "WAIT", 30_000)
+        return position
+
     def write(self, *arguments: Argument) -> int:
         """Returns the position of a write that must succeed."""
         reply = self.call(*arguments)

@@ -151,7 +151,7 @@ class Cluster:
             self.start_store()
         node = self.spawn_node("primary", **options)
         node.wait_until_primary()
-        if self.uses_log_nodes and not self.log_nodes and options.get("create_format") != 4:
+        if self.uses_log_nodes and not self.log_nodes and node.has_info(stored_format=5):
             self.enable_log_nodes(**({"store": options["store"]} if "store" in options else {}))
         return node
 

@@ -53,7 +53,7 @@ def test_lost_segment_after_a_checkpoint_that_leaves_during_the_verification(clu
     kept_id = list_kept_ids()[-1]
     client = primary.connect()
     for value in ("paid", "lost-segment", "shipped"):
-        position = client.write("ROW.PUT", "orders", "1", value)
+        position = client.write_to_store("ROW.PUT", "orders", "1", value)
     primary.wait_for_checkpoint(position)
     [lost_key] = [key for key in cluster.store.list_objects("log/") if b"lost-segment" in cluster.store.get_object(key)]
     cluster.store.delete_object(lost_key)

@@ -151,9 +151,7 @@ def test_replay_survives_corrupt_replies_and_fails_on_a_lost_segment(cluster):
     client.write("TABLE.CREATE", "t")
     rows = {b"key%d" % index: b"%d" % index for index in range(100)}
     for index, row in enumerate(rows.items()):
-        position = client.write("ROW.PUT", "t", *row)
-        if index % 4 == 0:  # Log nodes would otherwise join all writes into one segment.
-            client.write("LOG.WAIT", position, "WAIT", 30_000)
+        position = (client.write if index % 4 else client.write_to_store)("ROW.PUT", "t", *row)
     primary.wait_for_checkpoint(position)
     rule = {"probability": 0.1, "methods": ["GET"], "key_contains": "log/"}
     cluster.page_store.set_faults(rule | {"fault": "corrupt_body"}, rule | {"fault": "status_503"})

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "admin/bulk_load/acknowledged_log.h"
 #include "admin/bulk_load/pinned_database.h"
 #include "admin/bulk_load/progress_log.h"
 #include "admin/copy/dropped_packs.h"
@@ -41,6 +42,7 @@ class DatabaseCopier {
       FSTORE_RETURN_IF_ERROR(source_.check_interrupt());
       spdlog::info("copying without a lease: {}", error.message);
       takes_lease = false;
+      is_log_stored_ = !options_.target.position && wait_until_log_is_stored(source_);
     }
     if (!takes_lease) FSTORE_RETURN_IF_ERROR(read_unpinned_catalog());
     FSTORE_RETURN_IF_ERROR(options_.target.is_past() || !takes_lease ? claim_prefix_and_add_log() : claim_prefix());
@@ -138,7 +140,7 @@ class DatabaseCopier {
 
   // Fails if the replay has ended with the store's log, and log nodes may have acknowledged writes after it.
   Status check_log_is_complete() {
-    if (!root_.has_open_generation(source_.get_store().get_location())) return {};
+    if (is_log_stored_ || !root_.has_open_generation(source_.get_store().get_location())) return {};
     const Position position = catalog_.checkpoint.point.position;
     if (options_.target.time_ms) {
       const Result<Position> end = source_.run_task(replay_log(
@@ -203,6 +205,7 @@ class DatabaseCopier {
   const CopyOptions& options_;
   Destination destination_;
   std::unique_ptr<PinnedDatabase> pinned_;
+  bool is_log_stored_ = false;  // The store has every write that was acknowledged before the run.
   Root root_;
   Catalog catalog_;
 };
