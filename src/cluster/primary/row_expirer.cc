@@ -24,7 +24,7 @@ constexpr Duration kStepCost = 100us;
 constexpr Duration kExpiredRowCost = 4us;
 constexpr Duration kScannedKiBCost = 125us;
 constexpr size_t kFreeScanFactor = 4;
-constexpr Duration kMaxBurst = 100ms;
+constexpr Duration kMaxBurst = kStoreCheckInterval;
 // A purge waits for sweeps, so scanned bytes are free for this long after each of its requests.
 constexpr Duration kPurgeDuration = 5s;
 constexpr Duration kPurgeReplyTimeout = 1s;
@@ -105,7 +105,9 @@ Task<> RowExpirer::run_sweeps() {
 Task<bool> RowExpirer::run_turn(Sweep& sweep) {
   PageLoader loader(replica_.fetcher, PageLoader::Mode::kBackground);
   for (int step_count = 0; step_count < kMaxTurnStepCount;) {
-    co_await sleep_for(std::max<Duration>(kStepPause, next_step_time_ - get_current_time()));
+    // At the rate limit, steps run in bursts, so that their records share log segments.
+    const Duration delay = next_step_time_ - get_current_time();
+    co_await sleep_for(delay > kStepPause ? delay + get_check_interval() : kStepPause);
     const size_t pinned_bytes = loader.get_pinned_bytes();
     const Progress progress = run_step(sweep, loader);
     if (progress == Progress::kFinished) co_return true;
