@@ -105,6 +105,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 
 ## Features for applications
 
+- [Expiring rows](expiring-rows.md)
 - [The change feed](change-feed.md)
 - [Redis's string commands](string-commands.md)
 - [Integer cursors for SCAN](scan-cursors.md)

@@ -10,6 +10,7 @@ from harness.client import get_error_code
 from harness.clock import preload_clock_library
 from harness.cluster import Cluster
 from harness.erasure import MarkerSearch
+from harness.router import start_router
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, run_successfully
 from harness.waiting import wait_until
@@ -100,6 +101,21 @@ def test_invalid_arguments_are_rejected(writer, table, arguments):
 @pytest.mark.parametrize("arguments", [["ROW.PUTEX", 1, "a", 1], ["ROW.EXPIRE", "a", 1], ["ROW.TTL", "a"]])
 def test_missing_table_is_reported(writer, name, arguments):
     writer.expect_error("NOTABLE", arguments[0], name, *arguments[1:])
+
+
+def test_commands_work_through_the_router(cluster):
+    cluster.start_primary()
+    cluster.start_follower()
+    router = start_router(cluster)
+    writer, reader = router.connect(), router.connect()
+    writer.write("TABLE.CREATE", "t")
+    writer.write("ROW.PUTEX", "t", HOUR_MS, "a", 1, "b", 2)
+    writer.write("ROW.EXPIRE", "t", "a", "NEVER")
+    assert reader.read("ROW.TTL", "t", "a").result == -1
+    assert has_hour_to_live(reader, "t", "b")
+    writer.write("ROW.CAS", "t", "b", "EXPECT", 2, "PUT", 3, "PX", 1)
+    wait_until_expired(reader, "t", "b")
+    assert reader.read("ROW.TTL", "t", "b").result == -2
 
 
 def test_stored_format_4_refuses_deadlines_until_it_is_upgraded(cluster, tmp_path):

@@ -281,9 +281,9 @@ void Model::prune_versions(Position horizon, Position newest_position) {
     absl::erase_if(table->indeterminate_rows, [](const auto& entry) { return entry.second.empty(); });
     for (auto entry = table->rows.begin(); entry != table->rows.end();) {
       entry->second.prune_versions(horizon);
-      if (const Position position = entry->second.find_version(horizon).position;
-          expiries_.has_expired(position, horizon)) {
-        entry->second.insert_version({position, kNil});
+      if (const Position write_position = entry->second.find_version(horizon).position;
+          expiries_.has_expired(write_position, horizon)) {
+        entry->second.insert_version({write_position, kNil});
       }
       const Version newest = entry->second.find_version(kMaxPosition);
       const bool is_removed = newest.position < clear_position || (newest.value == kNil && newest.position <= horizon);

@@ -205,7 +205,8 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, uint
   for (bool has_stopped_cursor = true;;) {
     if (std::exchange(has_stopped_cursor, false) && !remove_ended_cursors(cursors)) return Progress::kMissingPages;
     if (cursors.empty()) return Progress::kFinished;
-    const std::span<RowCursor* const> next = find_next_cursors(cursors, direction_, tied_cursors.data());
+    const std::span<RowCursor* const> next =
+        cursors.size() == 1 ? cursors : find_next_cursors(cursors, direction_, tied_cursors.data());
     if (is_past_range(next.front()->get_row().key)) return Progress::kFinished;
     if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
     RowCursor* visible = find_visible_cursor(next);
@@ -213,14 +214,15 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, uint
       return Progress::kMissingPages;
 
     const Row& row = (visible != nullptr ? visible : next.front())->get_row();
-    if (row.is_absent_at(log_time_ms)) {
+    const uint64_t deadline_ms = row.deadline_ms;
+    if (row.is_deleted || has_expired(deadline_ms, log_time_ms)) {
       for (const RowCursor* cursor : next) skipped_bytes_ += get_stored_size(cursor->get_row());
     } else if (visible != nullptr) {
       visit(row.key, row.value);
-      min_deadline_ms_ = std::min<uint64_t>(min_deadline_ms_, row.deadline_ms);
+      min_deadline_ms_ = std::min(min_deadline_ms_, deadline_ms);
       if (--remaining_row_count_ == 0) return Progress::kFinished;
       ++visited_row_count_;
-      visited_bytes_ += get_stored_size(row);
+      visited_bytes_ += get_stored_size(Row{row.key, row.value});
     }
     last_key.emplace(row.key.data(), row.key.size());
     scanned_bytes_ += kRowCostBytes + row.key.size() + row.value.size();

@@ -60,6 +60,30 @@ TEST_F(CachedRowTest, RowServesLaterCheckpointsUntilItIsWritten) {
   EXPECT_FALSE(cache_.find_row_entry(kTable + 1, HashedKey("kept"), 2));
 }
 
+TEST_F(CachedRowTest, RowKeepsItsDeadlineThroughEncodingAndUpdates) {
+  restart(1);
+  const std::string value(200, 'v');
+  std::string key;
+  for (int index = 0; cache_.get_encoded_bytes() == 0; ++index) {
+    key = std::to_string(index);
+    cache_.insert_page(CachedRow::create(kTable, HashedKey(key), value, 1, CachedPage::Lifetime::kCached, 1000),
+                       PageCache::Admission::kEncoded);
+  }
+  const CachedPage* entry = cache_.find_row_entry(kTable, HashedKey(key), 1);
+  ASSERT_TRUE(entry != nullptr && entry->is_encoded());
+  EXPECT_EQ(CachedRow(*entry).get_deadline_ms(), 1000);
+  EXPECT_EQ(CachedRow(*CachedRow(*entry).create_plain_copy()).get_deadline_ms(), 1000);
+  EXPECT_EQ(find_row(key, 1), value);
+  uint64_t checkpoint_id = 1;
+  for (const uint64_t deadline_ms : {uint64_t{2000}, kNoDeadlineMs}) {
+    ASSERT_TRUE(cache_.start_row_update(checkpoint_id, checkpoint_id + 1));
+    cache_.update_row(kTable, {key, value, false, deadline_ms});
+    cache_.finish_row_update();
+    ASSERT_EQ(find_row(key, ++checkpoint_id), value);
+    EXPECT_EQ(CachedRow(*cache_.find_row_entry(kTable, HashedKey(key), checkpoint_id)).get_deadline_ms(), deadline_ms);
+  }
+}
+
 TEST_F(CachedRowTest, RowIsNeverPinnedAsAPage) {
   restart(1);
   Reclaimer::Reader reader(reclaimer_);
