@@ -78,6 +78,26 @@ Not measured: 15 minutes, tables of 8 GB, Kvrocks, and the SSD workload's capaci
 **Roofline.** 50,000 rows are about 28 MB/s. A row is written about ten times before compression, and LZ4 at about 0.6 GB/s needs half a CPU for that, so merges are within a factor of two of their limit,
 and four threads could carry several times this rate. The control thread comes first: it validates, logs and applies each write in 7 to 10 µs, mostly in CPU cache misses, with no function above 14%.
 
+## Eager against lazy, again
+
+`bench/run.py reads-during-writes --data-mib 7630 --merchants 4 --memory-mib 2048 --seconds 60`, with three log nodes: 50,000 scattered rows/s on 32 JSON tables of 250 MB, and 40,000 reads/s. One run each.
+The eager policy is now `--eager-merges` in format 5, which starts every overdue merge at once, and lets runs grow only if the compactions cannot keep up.
+
+| | Lazy | Eager |
+| --- | --- | --- |
+| Read p99 in ms: before; during; after the writes | 0.46; **0.83**; 0.33 | 0.46; 2.15; 0.86 |
+| The same in the first 40 s of the writes, by 10 s | 0.71 to 0.81 | 0.97 to 1.33 |
+| Device reads per read, with those of merges: before; last 20 s; after | 0.42; 0.35; 0.29 | 0.43; 0.48; 0.55 |
+| Follower's SSD writes, MiB/s | 61 | 112 |
+| Bytes per log byte in the last 20 s: store; follower's SSD | 4.0; 3.1 | 5.3; 4.1 |
+| Time that the CPUs waited for the host, s | 0.75 | 36 |
+
+Both accepted every write. **Lazy merging stays the default.** This time the eager run had the noise, so its p99 is overstated. But the counts do not depend on that: eager merging reads the device more often, not less,
+because the primary fetches the inputs of merges from the follower's disk. The earlier p99 of 3 to 4 ms with lazy merging did not recur with a quiet host.
+
+Followers therefore still do not report which ranges they scan. With a quarter of the data in memory, such merges could save at most the difference between 0.35 and 0.29 reads. With a twelfth, and 16,000 small tables, scattered writes
+raised the device reads per read from 0.44 to 0.8, so the question is open there. The first phase was still warming the cache, which makes the last one the better baseline.
+
 ## Conditions on cold rows
 
 A connection's writes keep their order, so one that waits for a page delays the later ones of that connection, and no others. Their conditions were prefetched, but only by one level of the tree, and a full cache did not
