@@ -109,7 +109,7 @@ def measure_with_consumers(fstore: Fstore, phase: str, start_position: int, end_
             metrics = measure_workload(fstore, {})
         finally:
             stop_event.set()
-        return metrics | run.result()
+    return metrics | run.result()
 
 
 def measure_feed(system: System) -> Phases:

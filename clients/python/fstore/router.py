@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from fstore.commands import Command, Data
@@ -96,7 +97,7 @@ class Router:
             yield node
             nodes = [other for other in nodes if other is not node]
         if feed_prefix is not None:
-            yield from sorted(nodes, key=lambda other: other.get_feed_rank(feed_prefix))
+            yield from sorted(nodes, key=partial(Node.get_feed_rank, prefix=feed_prefix))
             return
         # A random order spreads the share of a node that gets no reads over all the others.
         yield from sorted(nodes, key=lambda other: other.get_read_rank() + random.random())
