@@ -154,8 +154,8 @@ def test_isolated_node_ends_a_long_wait(cluster):
     assert reader.receive() == [cursor, []]
 
 
-@pytest.mark.store_commits
 def test_lost_segment_is_never_skipped(cluster):
+    cluster.uses_log_nodes = False  # Each write then has a segment of its own.
     primary = cluster.start_primary(create_history="24h")
     writer = primary.connect()
     writer.write("TABLE.CREATE", "orders")
