@@ -250,7 +250,7 @@ def build_hostile_requests(large_row_count):
     short_commands = b"IMPORT.BEGIN LEASE 1,IMPORT.RENEW 1,IMPORT.ABORT 1,EXPORT.BEGIN LEASE 1,EXPORT.RENEW 1,"
     short_commands += b"EXPORT.END 1,SNAPSHOT.BEGIN,SNAPSHOT.END,MULTI,EXEC,DISCARD,PROMOTE,REPLICATE,QUIT,HELLO 3,"
     short_commands += b"LINK 0 0 0,STRING.CALL 0 0 GET a,STRLEN a,TYPE a,KEYS *,DBSIZE,FLUSHDB,GETDEL a,"
-    short_commands += b"INCRBY a 1,DECRBY a 1,PSETEX b 1 v,PTTL a,PERSIST a,PEXPIREAT a 1,"
+    short_commands += b"GETEX a,INCRBY a 1,DECRBY a 1,PSETEX b 1 v,PTTL a,PERSIST a,PEXPIREAT a 1,"
     short_commands += b"ROLE,TOPOLOGY,SLOWLOG GET -1,CLIENT LIST,PURGE REWRITE 1 1,LOG.WAIT 1,LOG.READ 0 WAIT 0"
     conditions = b"".join(encode_command(["ROW.CAS", "large", key + "x", "ABSENT", "DEL"]) for key in large_keys)
     return [
