@@ -69,6 +69,7 @@ def run_import_primary(layout: Layout) -> None:
     options: Options = {"store": layout.store_url, "listen": f"{layout.arguments.listen_host}:{port}"}
     options |= {"advertise": f"{layout.get_host(PRIMARY_MACHINE)}:{port}", "allow-anonymous": True}
     with closing(MeasuredCluster(layout.arguments.fstore, layout.output_directory / "import", repeat(port))) as cluster:
+        cluster.node_environment = {"FSTORE_CREATE_HISTORY": ""}  # The default history, not the tests'.
         primary = cluster.spawn_node("primary", False, memory_cache=f"{layout.sizes.memory_mib}MiB", **options)
         table_count = TABLES_PER_MERCHANT * layout.sizes.merchants
         wait_until(
