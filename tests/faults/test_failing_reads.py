@@ -2,6 +2,7 @@
 
 import json
 import time
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
@@ -127,3 +128,24 @@ def test_two_outages_of_the_whole_store_cause_no_takeover(cluster):
         client.receive()
         time.sleep(pause_s)
         assert primary.has_info(role="primary", term=term)
+
+
+def test_no_listing_starts_before_its_prefix(cluster):
+    """SeaweedFS then ignores the prefix, so that a takeover lists every pack."""
+    cluster.start_store()
+    gate = start_request_gate(cluster)
+    admit_request, listings = gate.admit_request, []
+
+    def record_listing(request):
+        if "prefix" in (query := dict(parse_qsl(urlsplit(request.path).query))):
+            listings.append(query)
+        admit_request(request)
+
+    gate.admit_request = record_listing
+    primary = cluster.start_primary(store=format_store_url(gate.port))
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.kill()
+    primary.restart()
+    primary.wait_until_primary()
+    assert any(query["prefix"].endswith("/history/") for query in listings)
+    assert [query for query in listings if query.get("start-after", query["prefix"]) < query["prefix"]] == []

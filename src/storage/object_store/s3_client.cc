@@ -141,7 +141,8 @@ class S3Client final : public ObjectStore {
     list.head.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", url_.prefix + request.prefix}};
     if (request.continuation_token) {
       list.head.query["continuation-token"] = *request.continuation_token;
-    } else if (request.start_after) {
+    } else if (request.start_after >= request.prefix) {
+      // An earlier key excludes nothing, and makes SeaweedFS ignore the prefix and list the whole database.
       list.head.query["start-after"] = get_full_key(*request.start_after);
     }
     list.max_response_size = kMaxListingSize;
