@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: "Store requests of {{ $labels.instance }} fail. INFO has last_store_error."
 
+      - alert: FstoreStoreThrottling
+        expr: rate(fstore_store_throttled_total[2m]) / rate(fstore_store_requests_total[2m]) > 0.01
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store throttles over 1% of the requests of {{ $labels.instance }}. Their retries add latency."
+
       - alert: FstoreDiskCacheErrors
         expr: increase(fstore_disk_cache_errors_total[10m]) > 0
         labels: {severity: warning}

@@ -25,6 +25,7 @@
 #include "admin/cli/status_command.h"
 #include "admin/cli/transfer_commands.h"
 #include "admin/cli/upgrade_command.h"
+#include "admin/cli/usage_command.h"
 #include "admin/cli/user_command.h"
 #include "tools/commands/bench_command.h"
 #include "tools/commands/check_command.h"
@@ -81,6 +82,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);
+  add_usage_command(app, exit_code);
   add_log_command(app, exit_code);
   add_inspect_command(app, exit_code);
   add_repair_command(app, exit_code);

@@ -87,6 +87,45 @@ def test_failed_nodes_stay_visible(cluster):
     assert get_states(report)[follower.address] == ("follower", "serving")
 
 
+def test_stopped_follower_is_no_failure(cluster):
+    cluster.start_primary()
+    followers = [cluster.start_follower(), cluster.start_follower(cache_dir=cluster.directory / "cache")]
+    cluster.start_follower(cache_dir=cluster.directory / "other-cache")
+    wait_for_report(cluster, "healthy", node_count=4)
+    for follower in followers:
+        assert follower.stop() == 0
+    wait_for_report(cluster, "healthy", node_count=2)
+    wait_for_report(cluster, "degraded", "--node", followers[0].address)
+
+    followers[0].restart()
+    wait_for_report(cluster, "healthy", node_count=3)
+    wait_until(lambda: followers[0].address.encode() in get_node_list(cluster), "the primary records the follower")
+    followers[0].kill()
+    assert get_states(wait_for_report(cluster, "degraded"))[followers[0].address] == (None, "unreachable")
+
+
+@pytest.mark.page_store
+def test_throttling_is_reported_although_retries_succeed(cluster):
+    primary = cluster.start_primary()
+    cluster.page_store.set_faults({"fault": "status_503", "probability": 0.2})
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+
+    def is_throttling_reported():
+        writer.write("ROW.PUT", "orders", "key", "value")
+        return json.loads(run_program(*build_command(cluster, "--json")).stdout)["nodes"][0][
+            "store_throttled_per_second"
+        ]
+
+    wait_until(is_throttling_reported, "fstore status shows the throttling")
+    info = primary.get_info()
+    assert min(info[f"store_{name}_total"] for name in ("throttled", "retries", "gets", "puts", "listings")) > 0
+
+
+def get_node_list(cluster):
+    return b"".join(cluster.store.get_object(key) for key in cluster.store.list_objects("nodes"))
+
+
 def test_watch_follows_a_failover_and_a_store_outage(cluster, tmp_path):
     primary = cluster.start_primary()
     follower = cluster.start_follower(promotable=True, failover_timeout="1h")

@@ -63,7 +63,8 @@ std::string format_status(const boost::json::object& report) {
                       {"DISK", "disk_p99_us"},
                       {"AS-PEER", "as_peer_p99_us"},
                       {"STORE-GET", "store_get_p99_us"},
-                      {"STORE-PUT", "store_put_p99_us"}});
+                      {"STORE-PUT", "store_put_p99_us"},
+                      {"THROTTLED/S", "store_throttled_per_second"}});
   text += format_log_nodes(report.at("log").get_object());
   add_table("merges", {{"UNMERGED", "pending_bytes"},
                        {"BACKLOG", "backlog_bytes"},
@@ -112,14 +113,14 @@ Result<int> show_status(StatusOptions options) {
 
   TimePoint start_time = BootClock::now();
   bool may_repeat = !options.is_watching;
-  for (monitoring::ClusterSample previous = prober.take_sample();;) {
+  for (monitoring::ClusterSample previous = prober.take_sample_without_stopped_nodes();;) {
     const bool has_rates =
         std::ranges::any_of(previous.nodes, [](const auto& entry) { return entry.second.info.has_value(); });
     monitoring::ClusterSample current = previous;
     if (has_rates || options.is_watching) {
       std::this_thread::sleep_for(start_time + options.interval - BootClock::now());
       start_time = BootClock::now();
-      current = prober.take_sample();
+      current = prober.take_sample_without_stopped_nodes();
     }
     // A node that has just joined would have no rates.
     const auto is_new = [&](const auto& entry) { return !previous.nodes.contains(entry.first); };

@@ -1,1 +1,1 @@
-fstore_add_library(status fstore_admin_client fstore_inspect fstore_metrics)
+fstore_add_library(status fstore_admin_client fstore_admission fstore_inspect fstore_metrics)

@@ -151,6 +151,21 @@ ClusterSample ClusterProber::take_sample() {
   return sample;
 }
 
+ClusterSample ClusterProber::take_sample_without_stopped_nodes() {
+  ClusterSample sample = take_sample();
+  const NodeSample* primary = sample.find_primary();
+  // A list without the primary is lost or not current.
+  if (primary == nullptr || !sample.recorded_addresses.contains(sample.root->primary_address)) return sample;
+  const std::map<std::string, FollowerSample> followers = primary->get_followers();
+  std::erase_if(sample.nodes, [&](const auto& entry) {
+    const auto follower = followers.find(entry.first);
+    return has_error_code(entry.second.info, ErrorCode::kUnavailable) && !fixed_addresses_.contains(entry.first) &&
+           !sample.recorded_addresses.contains(entry.first) &&
+           (follower == followers.end() || !follower->second.is_connected);
+  });
+  return sample;
+}
+
 std::set<std::string> ClusterProber::list_stored_addresses(ClusterSample& sample) {
   const auto primary = sample.root ? sample.nodes.find(sample.root->primary_address) : sample.nodes.end();
   // Without a primary, nothing keeps the list current.
@@ -159,7 +174,9 @@ std::set<std::string> ClusterProber::list_stored_addresses(ClusterSample& sample
   sample.node_list_status = stored.map([](const StoredNodes&) {});
   std::set<std::string> addresses;
   for (const StoredNodes::Entry& entry : stored.value_or(StoredNodes()).entries) {
-    if (!entry.is_absent && !sample.nodes.contains(entry.address)) addresses.insert(entry.address);
+    if (entry.is_absent) continue;
+    sample.recorded_addresses.insert(entry.address);
+    if (!sample.nodes.contains(entry.address)) addresses.insert(entry.address);
   }
   return addresses;
 }

@@ -34,9 +34,10 @@ struct NodeSample {
 
 struct ClusterSample {
   Result<Root> root;
-  std::map<std::string, NodeSample> nodes;  // By address.
-  Status node_list_status;                  // Of reading the object `nodes`.
-  LogNodeInfos log_nodes;                   // Those that the root names.
+  std::map<std::string, NodeSample> nodes;   // By address.
+  Status node_list_status;                   // Of reading the object `nodes`.
+  std::set<std::string> recorded_addresses;  // Those in it that are not absent.
+  LogNodeInfos log_nodes;                    // Those that the root names.
 
   // The node that the root names, if it answers as the primary of this database.
   [[nodiscard]] const NodeSample* find_primary() const;
@@ -58,6 +59,8 @@ class ClusterProber {
         verifier_(runner, store, StoreAccess::kRead) {}
 
   ClusterSample take_sample();
+  // Omits the nodes that do not answer because they were stopped on purpose, unless they are among `addresses`.
+  ClusterSample take_sample_without_stopped_nodes();
   // It has only the root, the primary and the log nodes.
   ClusterSample take_log_sample();
 

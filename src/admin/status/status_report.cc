@@ -204,6 +204,7 @@ class StatusBuilder {
             {"as_peer_p99_us", get_p99_us(sum_peer_durations(address))},
             {"store_get_p99_us", get_p99_us(interval.get_durations("store_get_duration"))},
             {"store_put_p99_us", get_p99_us(interval.get_durations("store_put_duration"))},
+            {"store_throttled_per_second", to_json(interval.get_rate("store_throttled_total"))},
             {"hit_percent", to_json(interval.get_hit_percent())},
             {"coverage_percent", to_json(get_cache_number(node, "cache_coverage_percent"))},
             {"peer_bytes_per_second", to_json(interval.get_rate("peer_bytes_read_total"))},

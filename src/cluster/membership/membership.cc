@@ -55,7 +55,8 @@ void Membership::choose_member_id(DiskCache& disk) {
 void Membership::send_announcement(DiskCache* disk) {
   Announcement announcement{.member = {.id = member_id_, .address = address_, .zone = options_.zone},
                             .requested_copy_count = options_.copy_count,
-                            .list_version = list_version_};
+                            .list_version = list_version_,
+                            .is_stopping = is_stopping_};
   if (disk != nullptr) {
     const DiskCacheStatistics statistics = disk->get_statistics();
     Member& member = announcement.member;
@@ -86,6 +87,11 @@ void Membership::detach_coordinator() {
   send_message_ = nullptr;
   is_listed_ = false;
   conflict_time_ = kNoDeadline;
+}
+
+void Membership::announce_stop() {
+  is_stopping_ = true;
+  attached_.notify_all();
 }
 
 void Membership::observe_primary() {

@@ -41,6 +41,7 @@ class Membership final : public CoordinatorClient {
   void detach_coordinator() override;
   void observe_primary() override;
   void observe_connection_failure() override;
+  void announce_stop() override;
   void handle_message(const MemberList& list) override;
   void handle_message(const DownloadReply& reply) override;
 
@@ -65,6 +66,7 @@ class Membership final : public CoordinatorClient {
   std::atomic<MemberId> member_id_ = 0;
   uint64_t list_version_ = 0;
   bool has_disk_ = false;
+  bool is_stopping_ = false;
   bool is_listed_ = false;  // As connected, by the attached coordinator.
   bool has_seen_coordinator_ = false;
   TimePoint placement_deadline_ = kNoDeadline;

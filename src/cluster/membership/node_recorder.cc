@@ -25,9 +25,15 @@ void NodeRecorder::record_node(const Announcement& announcement) {
   if (member.address.empty() || member.address.size() > kMaxAddressBytes) return;
   if (recent_nodes_.size() >= kMaxRecentNodeCount && !recent_nodes_.contains({member.address, disk_id})) return;
   const RecentNode new_node{.member_id = disk_id != 0 ? member.id : 0};
+  // The entries of its earlier disks, and the one from before it opened its disk, are absent with it.
+  for (auto entry = recent_nodes_.lower_bound({member.address, 0});
+       announcement.is_stopping && entry != recent_nodes_.end() && entry->first.first == member.address; ++entry) {
+    if (entry->first.second != disk_id) entry->second.is_stopping = true;
+  }
   RecentNode& node = recent_nodes_.try_emplace({member.address, disk_id}, new_node).first->second;
   const TimePoint now = get_current_time();
-  if (std::exchange(node.announcement_time, now) > now - kReturnDelay) return;
+  const bool has_changed = std::exchange(node.is_stopping, announcement.is_stopping) != announcement.is_stopping;
+  if (std::exchange(node.announcement_time, now) > now - kReturnDelay && !has_changed) return;
   node.arrival_number = change_count_ + 1;
   note_change();
 }
@@ -97,7 +103,7 @@ void NodeRecorder::merge_into(StoredNodes& nodes) const {
     const auto& [address, disk_id] = key;
     const bool is_silent = node.announcement_time <= now - kReturnDelay;
     if (is_silent && node.arrival_number <= saved_change_count_ && !entries.contains(key)) continue;  // Forgotten.
-    entries.try_emplace(key, StoredNodes::Entry{address, disk_id}).first->second.is_absent = false;
+    entries.try_emplace(key, StoredNodes::Entry{address, disk_id}).first->second.is_absent = node.is_stopping;
     const std::pair member_key(address, node.member_id);
     // An empty disk derives its member id from the address, like the one that it replaces.
     if (entries.erase({"", node.member_id}) > 0) {

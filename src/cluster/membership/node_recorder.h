@@ -28,6 +28,7 @@ class NodeRecorder {
     MemberId member_id = 0;
     uint64_t arrival_number = 0;  // The value of `change_count_` after it last arrived.
     TimePoint announcement_time = kDistantPast;
+    bool is_stopping = false;
   };
 
   void note_change();

@@ -224,7 +224,10 @@ Future<PurgeReply> Node::submit_purge_request(PurgeRequest request) {
   return promise.get_future();
 }
 
-Future<Status> Node::drain() { return post_task(environment_.control, control_tasks_, roles_.drain()); }
+Future<Status> Node::drain() {
+  environment_.control.post([this] { replica_.membership.announce_stop(); });
+  return post_task(environment_.control, control_tasks_, roles_.drain());
+}
 
 void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
   control_tasks_.spawn(dispatch_channel(std::move(channel)));

@@ -32,7 +32,7 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
     }
     if (mutation.changes_schema()) {
       ++usage->get_amount(kSchemaChanges);
-    } else if (mutation.type != kExpectValue && mutation.type != kExpectAbsent) {
+    } else if (mutation.counts_as_write()) {
       ++usage->get_amount(kWrites);
       usage->get_amount(kWriteBytes) += mutation.key.size() + mutation.value.size();
     }

@@ -74,6 +74,10 @@ struct Mutation {
   [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
   [[nodiscard]] bool changes_schema() const { return type < Type::kPutRow || type >= Type::kChangeLease; }
   [[nodiscard]] bool reads_row() const { return type >= Type::kExpectValue && type <= Type::kUpdateRow; }
+  // For the limits and the counters of its tenant.
+  [[nodiscard]] bool counts_as_write() const {
+    return !changes_schema() && type != Type::kExpectValue && type != Type::kExpectAbsent;
+  }
   [[nodiscard]] bool can_add_row() const {
     return type == Type::kPutRow || type == Type::kIncrementRow || (type == Type::kUpdateRow && update.can_add_row());
   }

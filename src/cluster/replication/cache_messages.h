@@ -23,10 +23,12 @@ struct Announcement {
   uint64_t database_bytes = 0;        // Of all live packs.
   uint64_t list_version = 0;          // The last one received on this stream.
   uint64_t disk_id = 0;               // See DiskCacheStatistics::get_disk_id().
+  bool is_stopping = false;           // On purpose, so its absence will be no failure.
 
   static void visit_fields(auto& self, auto& archive) {
     bool reserved = false;
-    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id, reserved);
+    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id, reserved,
+            self.is_stopping);
   }
 };
 
@@ -91,6 +93,8 @@ class CoordinatorClient {
   virtual void observe_primary() = 0;
   // An attempt to reach the primary has failed, or a stream has ended.
   virtual void observe_connection_failure() = 0;
+  // The process has been asked to stop.
+  virtual void announce_stop() {}
   virtual void handle_message(const MemberList& list) = 0;
   virtual void handle_message(const DownloadReply& reply) = 0;
 };

@@ -293,6 +293,7 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
 void ReadSession::record_served_read(const ReadRequest& request, const Snapshot& snapshot) {
   last_position_ = snapshot.point.position;
   has_served_read_ = true;
+  has_new_served_read_ = true;
   service_.counters.reads.increment();
   KeySampler& sampler = service_.engine.get_key_sampler();
   if (sampler.is_sample_due(request.arrival_time)) sample_keys(request, snapshot, sampler);

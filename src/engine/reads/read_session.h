@@ -54,6 +54,8 @@ class ReadSession {
   // True while a read has waited for a snapshot for longer than the default of WAIT.
   [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
   [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }
+  // True if a read was served since the last call.
+  bool take_served_read() { return std::exchange(has_new_served_read_, false); }
   // When a read has last waited for a snapshot.
   [[nodiscard]] TimePoint get_wait_end_time() const { return wait_end_time_; }
   // From when the node's latency for `request` counts: it excludes earlier writes, and the waits of earlier reads for a
@@ -118,6 +120,7 @@ class ReadSession {
   Position last_position_ = 0;
   TimePoint snapshot_deadline_ = kNoDeadline;
   bool has_served_read_ = false;
+  bool has_new_served_read_ = false;
   bool is_snapshot_over_budget_ = false;
   bool is_waiting_for_pages_ = false;
   bool is_wait_long_ = false;

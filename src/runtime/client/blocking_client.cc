@@ -71,15 +71,17 @@ Status BlockingClient::execute_command(std::initializer_list<std::string_view> a
   return execute_commands(command, 1, handle_reply);
 }
 
-Result<InfoFields> BlockingClient::fetch_info() {
+Result<InfoFields> BlockingClient::fetch_info_section(std::string_view section) {
   std::string text;
   ReplyType type = ReplyType::kNil;
   ErrorCode error_code = ErrorCode::kUnavailable;
-  FSTORE_RETURN_IF_ERROR(execute_command({"INFO"}, [&](Reply reply) {
+  const auto store_reply = [&](Reply reply) {
     type = reply[0].type;
     text = reply[0].text;
     error_code = classify_refusal(reply);
-  }));
+  };
+  FSTORE_RETURN_IF_ERROR(section.empty() ? execute_command({"INFO"}, store_reply)
+                                         : execute_command({"INFO", section}, store_reply));
   if (type != ReplyType::kString) return make_error(error_code, "{}: INFO failed: {}", address_, text);
   InfoFields fields;
   for (const absl::string_view line : absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {

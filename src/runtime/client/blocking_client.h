@@ -25,7 +25,9 @@ class BlockingClient {
   Status execute_command(std::initializer_list<std::string_view> arguments,
                          absl::FunctionRef<void(Reply)> handle_reply);
 
-  Result<InfoFields> fetch_info();
+  Result<InfoFields> fetch_info() { return fetch_info_section({}); }
+  // An empty `section` selects the default ones.
+  Result<InfoFields> fetch_info_section(std::string_view section);
   [[nodiscard]] const std::string& get_address() const { return address_; }
 
  private:

@@ -275,6 +275,11 @@ InfoSection describe_store(const NodeStatus& status, const Engine& engine) {
   SectionBuilder section("Store");
   section.add_number("store_requests_total", traffic.request_count, "Requests sent to the store.");
   section.add_number("store_puts_total", traffic.put_count, "PUT requests sent to the store.");
+  section.add_number("store_gets_total", traffic.get_count, "GET requests sent to the store, without listings.");
+  section.add_number("store_listings_total", traffic.listing_count, "Listing requests sent to the store.");
+  section.add_number("store_deletions_total", traffic.deletion_count, "DELETE requests sent to the store.");
+  section.add_number("store_throttled_total", traffic.throttled_count, "Replies of the store with status 503 or 429.");
+  section.add_number("store_retries_total", traffic.retry_count, "Requests sent again after a failed attempt.");
   section.add_number("store_bytes_read_total", traffic.bytes_read, "Bytes read from the store.");
   section.add_number("store_bytes_written_total", traffic.bytes_written, "Bytes written to the store.");
   section.add_histogram("store_get_duration", traffic.get_durations,

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/tenant_totals.h"
 #include "admission/tenant_usage.h"
 #include "runtime/base/reclaimer.h"
 #include "server/monitoring/flight_recorder.h"
@@ -51,6 +52,7 @@ struct InfoState {
   std::map<std::string, Follower> followers;         // By advertised address. Only the primary has any.
   RouterReports routers;                             // Links write it from their threads.
   UsageHistory tenants;
+  TenantTotals tenant_totals;
   FlightRecorder flight_recorder;
   std::vector<ReaderThread> reader_threads;
   Duration reader_poll_time{};

@@ -258,7 +258,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
     return start_operation(complete_topology(command));
   if (command == CommandId::kInfo) {
     exempt_python_client(request.arguments, client_);
-    return start_operation(complete_info(produce_info(worker_, login_.get_user_name(), request.arguments.subspan(1))));
+    return start_operation(complete_info(produce_info(worker_, login_, request.arguments.subspan(1))));
   }
   if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
   if (command == CommandId::kQuit) final_state_ = SessionState::kClosed;

@@ -39,7 +39,19 @@ InfoSection describe_tenant_rule(const TenantRule& rule) {
                      {"tenant_depth", std::to_string(rule.depth)}}};
 }
 
-PartialInfo format_partial_info(SessionContext& context, const Selection& selection) {
+// It can have megabytes, so only its own name selects it.
+void append_usage_section(SessionContext& context, std::string& text) {
+  InfoSection section{"Usage", {{"usage_node_id", fmt::format("{:016x}", context.node.get_status().node_id)}}};
+  for (const auto& [name, counts] : context.info.tenant_totals.list_tenants()) {
+    std::string value = "name=" + name;
+    for (size_t index = 0; index < counts.size(); ++index)
+      value += fmt::format(",{}={}", kTotalNames[index], counts[index]);
+    section.fields.push_back({fmt::format("usage_tenant_{}", section.fields.size() - 1), std::move(value)});
+  }
+  append_section(section, text);
+}
+
+PartialInfo format_partial_info(SessionContext& context, const Selection& selection, bool may_monitor) {
   PartialInfo info;
   std::vector<InfoSection> sections = collect_info(context);
   sections.push_back(describe_tenant_rule(context.node.get_tenants().get_rule()));
@@ -55,6 +67,9 @@ PartialInfo format_partial_info(SessionContext& context, const Selection& select
     } else {
       append_section(section, info.text);
     }
+  }
+  if (may_monitor && std::ranges::any_of(selection, [](std::string_view name) { return is_keyword(name, "USAGE"); })) {
+    append_usage_section(context, info.text);
   }
   return info;
 }
@@ -72,15 +87,19 @@ Task<std::string> collect_sections(SessionWorker& worker, Task<PartialInfo> repo
 
 }  // namespace
 
-Task<std::string> produce_info(SessionWorker& worker, std::string_view user, Arguments selection) {
+Task<std::string> produce_info(SessionWorker& worker, const Login& login, Arguments selection) {
   Selection names;
   for (const std::string_view name : selection.first(std::min(selection.size(), kMaxSectionNameCount))) {
     names.emplace_back(name.substr(0, kMaxSectionNameBytes));
   }
   SessionContext& context = worker.context;
-  auto format_info = [&context, names = std::move(names)] { return format_partial_info(context, names); };
-  return collect_sections(worker, context.clients.get_report_queue().run_report(
-                                      *context.info.executor, {std::string(user), "INFO"}, std::move(format_info)));
+  auto format_info = [&context, names = std::move(names),
+                      may_monitor = login.get_permissions().has_right(Right::kMonitor)] {
+    return format_partial_info(context, names, may_monitor);
+  };
+  return collect_sections(
+      worker, context.clients.get_report_queue().run_report(
+                  *context.info.executor, {std::string(login.get_user_name()), "INFO"}, std::move(format_info)));
 }
 
 }  // namespace fstore

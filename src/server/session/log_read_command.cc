@@ -181,6 +181,8 @@ class LogRead {
     }
     for (size_t index = 0; index < prefixes_.size(); ++index) {
       charge_tenant(prefixes_[index], TenantLimit::kReadBytes, byte_counts_[index]);
+      if (prefixes_[index].empty()) continue;
+      worker_.tenant_counter.count_read(worker_.tenants.get_tenant_name(prefixes_[index]), byte_counts_[index]);
     }
     ReadSession& reads = session_.reader.get_session();
     if (!reads.is_in_snapshot()) reads.advance_position(batch.next_cursor);

@@ -18,14 +18,14 @@ constexpr size_t kMaxValueCount = 256;
 
 }  // namespace
 
-void PendingWrites::add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, std::string tenant,
+void PendingWrites::add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, WriteUsage usage,
                               TimePoint start_time) {
   if (!is_empty()) {
     writes_.back().byte_count += get_following_replies().size();
     byte_count_ += get_following_replies().size();
   }
   value_count_ += format.value_count;
-  writes_.push_back({std::move(result), std::move(format), byte_count, std::move(tenant), start_time, {}});
+  writes_.push_back({std::move(result), std::move(format), byte_count, std::move(usage), start_time, {}});
   byte_count_ += byte_count;
 }
 
@@ -51,9 +51,9 @@ Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& wo
     ReplyWriter(output, write.format.protocol).write_error(error);
     if (result.outcome >= Outcome::kUnavailable && !is_exceeded_limit(result.detail))
       counters.failed_writes.increment();
-    if (result.outcome == Outcome::kUnavailable && !write.tenant.empty() &&
+    if (result.outcome == Outcome::kUnavailable && !write.usage.tenant.empty() &&
         worker.usage.should_sample(write.byte_count))
-      worker.usage.add_sample(TenantUsage{write.tenant, TenantUsage::kOneRefusal}, write.byte_count);
+      worker.usage.add_sample(TenantUsage{write.usage.tenant, TenantUsage::kOneRefusal}, write.byte_count);
     for (size_t index = 0; index < kWriteErrorCodes.size(); ++index) {
       if (error.starts_with(kWriteErrorCodes[index])) counters.write_errors[index].increment();
     }
@@ -62,11 +62,18 @@ Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& wo
   failure_end_time_ = kDistantPast;
   if (result.outcome >= Outcome::kReadOnly && !is_exceeded_limit(result.detail)) record_failure(write.start_time);
   output.append(write.following_replies);
-  discard_oldest_write();
+  remove_oldest_write(result, worker);
   return result.outcome <= Outcome::kConflict ? result.position : 0;
 }
 
-void PendingWrites::discard_oldest_write() {
+void PendingWrites::discard_oldest_reply(SessionWorker& worker) {
+  remove_oldest_write(writes_.front().result.take_value(), worker);
+}
+
+void PendingWrites::remove_oldest_write(const WriteResult& result, SessionWorker& worker) {
+  if (const WriteUsage& usage = writes_.front().usage; result.outcome == Outcome::kCommitted && usage.row_count > 0) {
+    worker.tenant_counter.count_write(usage.tenant, usage.row_count, usage.byte_count);
+  }
   byte_count_ -= writes_.front().byte_count;
   value_count_ -= writes_.front().format.value_count;
   writes_.pop_front();

@@ -11,10 +11,17 @@
 
 namespace fstore {
 
+// What a write adds to the counters of its first table's tenant, if it commits.
+struct WriteUsage {
+  std::string tenant;  // Empty if it names no table.
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+};
+
 // The submitted writes of one session that await their replies, oldest first.
 class PendingWrites {
  public:
-  void add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, std::string tenant,
+  void add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, WriteUsage usage,
                  TimePoint start_time);
 
   // From when the timeout counts for a write that is submitted now. Its wait behind writes that have failed is
@@ -39,18 +46,21 @@ class PendingWrites {
   Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
   // Requires that the oldest result is ready. Returns the position in the reply, or 0.
   Position move_oldest_reply(std::string& output, SessionWorker& worker);
-  void discard_oldest_write();
+  // The same for a client that has gone.
+  void discard_oldest_reply(SessionWorker& worker);
 
  private:
   struct Write {
     Future<WriteResult> result;
     ReplyFormat format;
     size_t byte_count;  // Includes the following replies, unless it is the newest write.
-    std::string tenant;
+    WriteUsage usage;
     TimePoint start_time;
     std::string following_replies;
     TimePoint submit_time = get_current_time();
   };
+
+  void remove_oldest_write(const WriteResult& result, SessionWorker& worker);
 
   std::list<Write> writes_;
   size_t byte_count_ = 0;

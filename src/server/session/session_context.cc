@@ -15,9 +15,14 @@ SessionWorker::SessionWorker(SessionContext& session_context, Executor& worker_e
              .counters = counters,
              .timeouts = {context.options.snapshot_timeout, context.options.page_fetch_timeout},
              .request_freshness = [&node = context.node](TimePoint time) { node.request_freshness(time); }}),
-      usage(executor, [&info = context.info](std::vector<TenantUsage> samples) {
+      usage(executor,
+            [&info = context.info](std::vector<TenantUsage> samples) {
+              info.executor->post(
+                  [&info, samples = std::move(samples)] { info.tenants.add_samples(samples, get_current_time()); });
+            }),
+      tenant_counter(executor, [&info = context.info](TenantCounter::Increments increments) {
         info.executor->post(
-            [&info, samples = std::move(samples)] { info.tenants.add_samples(samples, get_current_time()); });
+            [&info, increments = std::move(increments)] { info.tenant_totals.add_increments(increments); });
       }) {
   context.turn_schedulers.push_back(&reads.turns);
 }

@@ -56,6 +56,7 @@ struct SessionWorker {
   TenantView tenants{context.node.get_tenants()};
   int64_t served_surplus_bytes = 0;  // By how much the useful work of recent sheddable turns exceeds its minimum.
   UsageSampler usage;
+  TenantCounter tenant_counter;
   SlowLogLimiter slow_log_limiter;
   TaskGroup detached_writes;
 };

@@ -3,12 +3,23 @@
 namespace fstore {
 namespace {
 
-Task<> hold_until_answered(PendingWrites writes, MemoryReservation memory) {
+Task<> hold_until_answered(SessionWorker& worker, PendingWrites writes, MemoryReservation memory) {
   while (!writes.is_empty()) {
     memory.set_byte_count(writes.get_memory_bytes());
     co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
-    writes.discard_oldest_write();
+    writes.discard_oldest_reply(worker);
   }
+}
+
+WriteUsage measure_usage(const Transaction& transaction, const TenantView& tenants) {
+  if (transaction.empty()) return {};
+  WriteUsage usage{std::string(tenants.get_tenant_name(transaction.front().table))};
+  for (const Mutation& mutation : transaction) {
+    if (!mutation.counts_as_write()) continue;
+    ++usage.row_count;
+    usage.byte_count += mutation.key.size() + mutation.value.size();
+  }
+  return usage;
 }
 
 }  // namespace
@@ -90,13 +101,12 @@ void SessionWriter::authorize_transaction(const Permissions& permissions) {
 void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_time) {
   worker_.counters.writes.increment();
   Transaction transaction = builder.take_transaction();
-  std::string tenant(
-      worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
+  WriteUsage usage = measure_usage(transaction, worker_.tenants);
   const TimePoint start_time = get_start_time(arrival_time);
   builder.get_reply_format().protocol = client_.protocol;
   writes_.add_write(
       worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time),
-      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(tenant), start_time);
+      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(usage), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {
@@ -121,7 +131,7 @@ void SessionWriter::update_memory() {
 
 void SessionWriter::detach_writes() {
   if (!writes_.is_empty())
-    worker_.detached_writes.spawn(hold_until_answered(std::exchange(writes_, {}), std::move(memory_)));
+    worker_.detached_writes.spawn(hold_until_answered(worker_, std::exchange(writes_, {}), std::move(memory_)));
 }
 
 }  // namespace fstore

@@ -18,9 +18,10 @@ struct StoredNodes {
   static constexpr uint64_t kUnrecordedDisksId = 0;
 
   struct Entry {
-    std::string address;     // Advertised. Empty for a disk that only the object `members` has listed.
-    uint64_t disk_id = 0;    // The id of its disk cache, or 0 without one.
-    bool is_absent = false;  // For longer than NodeRecorder::kAbsenceTimeout. Only a node with a disk stays listed.
+    std::string address;   // Advertised. Empty for a disk that only the object `members` has listed.
+    uint64_t disk_id = 0;  // The id of its disk cache, or 0 without one.
+    // For longer than NodeRecorder::kAbsenceTimeout, or stopped on purpose. Only a node with a disk stays listed.
+    bool is_absent = false;
 
     bool operator==(const Entry&) const = default;
     static void visit_fields(auto& self, auto& archive) {

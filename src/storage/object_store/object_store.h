@@ -116,6 +116,11 @@ struct ReadFailure {
 struct StoreTraffic {
   uint64_t request_count = 0;
   uint64_t put_count = 0;
+  uint64_t listing_count = 0;
+  uint64_t deletion_count = 0;
+  uint64_t get_count = 0;
+  uint64_t throttled_count = 0;  // See ObjectStore::get_throttled_count().
+  uint64_t retry_count = 0;      // Attempts that followed a failed one.
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
   // With retries, and without the requests of Priority::kBackground, which are large.

@@ -48,7 +48,12 @@ RequestRunner::RequestRunner(RequestRunnerOptions options)
 
 void RequestRunner::add_traffic_to(StoreTraffic& traffic) const {
   traffic.request_count += request_count_;
+  traffic.get_count += get_count_;
   traffic.put_count += put_count_;
+  traffic.listing_count += listing_count_;
+  traffic.deletion_count += deletion_count_;
+  traffic.throttled_count += throttled_count_;
+  traffic.retry_count += retry_count_;
   traffic.bytes_read += bytes_read_;
   traffic.bytes_written += bytes_written_;
   if (options_.is_limited_by_downloads) return;
@@ -113,6 +118,7 @@ Task<> RequestRunner::run_call(Call& call) {
   const TimePoint deletion_deadline = loop_.get_time() + kDeletionRetryPeriod;
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
+    if (attempt_count > 1) ++retry_count_;
     Task<Result<HttpResponse>> attempt =
         request.expiry_time ? run_expiring_attempt(call, stall_timeout) : run_signed_attempt(call, stall_timeout);
     const TimePoint start_time = loop_.get_time();
@@ -265,7 +271,13 @@ Task<> RequestRunner::try_second_download(const S3Request& request,
 
 std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& request, Signal& finished) {
   ++request_count_;
-  if (request.body) ++put_count_;
+  if (request.body) {
+    ++put_count_;
+  } else if (request.head.method == "DELETE") {
+    ++deletion_count_;
+  } else {
+    ++(request.head.query.contains("prefix") ? listing_count_ : get_count_);
+  }
   return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
 }
 

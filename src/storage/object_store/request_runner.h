@@ -135,7 +135,11 @@ class RequestRunner {
   std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
   std::atomic<uint64_t> throttled_count_ = 0;
+  std::atomic<uint64_t> retry_count_ = 0;
+  std::atomic<uint64_t> get_count_ = 0;
   std::atomic<uint64_t> put_count_ = 0;
+  std::atomic<uint64_t> listing_count_ = 0;
+  std::atomic<uint64_t> deletion_count_ = 0;
   std::atomic<uint64_t> bytes_read_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
   DurationHistogram get_durations_;

@@ -1,0 +1,78 @@
+"""The tenants' cumulative counters, and `fstore usage`."""
+
+import json
+
+from harness.client import LATEST
+from harness.transfer import run_command
+from harness.waiting import wait_until
+
+
+def get_usage(cluster, **options):
+    result = run_command(cluster, "usage", json=True, **options)
+    report = json.loads(result.stdout)
+    assert result.returncode == (3 if report["problems"] else 0), result.stderr
+    return {tenant.pop("name"): tenant for tenant in report["tenants"]}, report["problems"]
+
+
+def wait_for_counts(cluster, name, expected_counts, **options):
+    """Returns the counters of all tenants."""
+
+    def find_tenants():
+        tenants, problems = get_usage(cluster, **options)
+        return not problems and {key: counts[name] for key, counts in tenants.items()} == expected_counts and tenants
+
+    return wait_until(find_tenants, f"{name} are {expected_counts}")
+
+
+def test_every_tenant_is_counted_exactly(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    writer = primary.connect()
+    names = [f"shop{index}" for index in range(200)]
+    writer.write("TABLE.CREATE", *(f"{name}:orders" for name in names))
+    writer.call_pipelined(["ROW.PUT", f"{name}:orders", "k1", "v" * 100, "k2", "v"] for name in names)
+    writer.expect_error("CONFLICT", "ROW.CAS", "shop0:orders", "k1", "ABSENT", "PUT", "refused")
+    writer.call_pipelined([["MULTI"], ["ROW.PUT", "shop0:orders", "k3", "discarded"], ["DISCARD"]])
+    follower.connect().expect_error("READONLY", "ROW.PUT", "shop0:orders", "k3", "refused")
+    for node in (primary, follower):
+        reader = node.connect()
+        reader.read("TABLE.LIST", *LATEST)
+        reader.expect_error("BEHIND", "ROW.GET", "shop0:orders", "k1", "AFTER", 1 << 50, "WAIT", 0)
+        for index, name in enumerate(names):
+            reader.call_pipelined([["ROW.GET", f"{name}:orders", "k1"]] * (index % 20 + 1))
+
+    tenants = wait_for_counts(cluster, "reads", {name: 2 * (index % 20 + 1) for index, name in enumerate(names)})
+    for counts in tenants.values():
+        assert (counts["writes"], counts["write_bytes"]) == (2, 105)
+        assert 100 < counts["read_bytes"] / counts["reads"] < 140
+    assert "shop199" in run_command(cluster, "usage").stdout
+    assert not any(name.startswith("usage_") for name in primary.get_info())
+
+
+def test_state_file_outlasts_restarts(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    primary.connect().write("TABLE.CREATE", "shop:orders")
+    state_path = cluster.directory / "usage.json"
+    for count in (1, 2):
+        follower.connect().read_latest("ROW.GET", "shop:orders", "key")
+        wait_for_counts(cluster, "reads", {"shop": count}, state=state_path)
+        follower.kill()
+        tenants, problems = get_usage(cluster, state=state_path, node=follower.address)
+        assert (tenants["shop"]["reads"], len(problems)) == (count, 1)
+        follower.restart()
+        follower.wait_until_serving()
+
+    state_path.write_text("{}")
+    result = run_command(cluster, "usage", state=state_path)
+    assert (result.returncode, "not a state file" in result.stderr, state_path.read_text()) == (1, True, "{}")
+
+
+def test_only_permitted_reads_count_and_only_monitors_see_them(secure):
+    port = secure.start_primary().port
+    admin, shop = secure.connect(port, "admin"), secure.connect(port, "shop1")
+    cursor = admin.write("TABLE.CREATE", "shop1:orders", "shop2:orders")
+    shop.expect_error("NOPERM", "ROW.GET", "shop2:orders", "key")
+    shop.expect_error("NOPERM", "ROW.MGET", 2, "shop1:orders", "key", "shop2:orders", "key")
+    shop.read("ROW.GET", "shop1:orders", "key")
+    assert shop.call("LOG.READ", cursor, "PREFIX", "shop1:", "WAIT", 0) == [cursor, []]
+    wait_for_counts(secure.cluster, "reads", {"shop1": 2}, **secure.get_client_options("admin"))
+    assert shop.call("INFO", "usage") == b""
