@@ -118,6 +118,8 @@ void add_input_options(CLI::App& command, transfer::InputOptions& input) {
           "The column or JSON member with the key; all others become one JSON value. Repeat it for a composite key")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  command.add_flag("--generate-keys", input.mapping.generates_keys,
+                   "Append each record's line number to its key columns, if any, so that no two keys are equal");
   command.add_option("--key-separator", input.mapping.key_separator, "Joins the parts of a composite key")
       ->capture_default_str();
   command.add_flag("--keep-header-case", input.mapping.keeps_header_case,

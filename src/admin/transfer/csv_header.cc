@@ -47,15 +47,21 @@ bool has_padded_separators(std::string_view row, char separator) {
   return has_separator;
 }
 
-// Returns the first row of `reader` if that has a key column.
+// Returns the first row of `reader` if that has a key column or, if there are none, any name.
 std::optional<Header> read_header(const FieldMapping& mapping, auto reader) {
   const size_t byte_count = reader.get_remaining_text().size();
   const Result<std::span<const std::string>> cells = reader.read_row();
   Header header{.end_offset = byte_count - reader.get_remaining_text().size(), .line_count = reader.get_line_count()};
   if (!cells || header.end_offset == kMaxHeaderBytes) return std::nullopt;
   for (const std::string& cell : *cells) header.cells.emplace_back(trim_column_name(cell));
-  const auto is_key_column = [&](const std::string& name) { return mapping.classify_field(name) == kKeyField; };
+  const auto is_key_column = [&](const std::string& name) {
+    return mapping.has_key_field() ? mapping.classify_field(name) == kKeyField : !name.empty();
+  };
   if (std::ranges::none_of(header.cells, is_key_column)) return std::nullopt;
+  // A spreadsheet pads a title with empty cells, and no key column tells it from the header.
+  if (!mapping.has_key_field() && std::ranges::count_if(header.cells, is_key_column) == 1) {
+    while (header.cells.back().empty()) header.cells.pop_back();
+  }
   return header;
 }
 

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <set>
@@ -37,6 +38,14 @@ Result<std::vector<Column>> map_columns(const FieldMapping& mapping, Cells cells
     if (!names.insert(column.name).second) {
       return make_error(ErrorCode::kInvalidArgument, "the header repeats the column {}",
                         quote_for_message(column.name));
+    }
+    // Without a key column, nothing else shows that a file lacks its header.
+    if (double number = 0;
+        !mapping.has_key_field() && absl::ascii_isdigit(column.name.back()) && absl::SimpleAtod(column.name, &number)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the column name {} is a number, so the row may be data; add a header, or pass --key-column NAME",
+          quote_for_message(column.name));
     }
     const Result<std::optional<Field>> field = mapping.classify_field(column.name);
     FSTORE_RETURN_IF_ERROR(field);
@@ -183,7 +192,7 @@ class CsvParser final : public RecordParser {
   std::optional<FileFormat> format_;
   Header header_;
   std::multiset<std::string> normalized_names_ = normalize_names(header_.cells);
-  std::string_view key_name_ = mapping_.get_field_name(kKeyField);
+  std::string_view key_name_ = mapping_.has_key_field() ? mapping_.get_field_name(kKeyField) : header_.cells.back();
   std::vector<Column> columns_;
 };
 
@@ -192,6 +201,10 @@ class CsvParser final : public RecordParser {
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
                                                         std::string_view& text, uint64_t& line) {
   std::optional<Header> header = find_header(mapping, format.value_or(FileFormat::kCsv), text);
+  if (!header && !mapping.has_key_field()) {
+    return make_error(ErrorCode::kInvalidArgument, "none of the first {} lines is a header. The input starts with {}",
+                      kMaxHeaderLine, quote_for_message(text));
+  }
   if (!header) {
     return make_error(ErrorCode::kInvalidArgument,
                       "none of the first {} lines is a header with the column {}; add one, or pass --key-column NAME. "

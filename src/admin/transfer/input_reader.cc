@@ -51,6 +51,19 @@ Status check_export_is_complete(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "the input is an export that failed or is still running");
 }
 
+// The numbers have a fixed width, so that the keys sort in the order of the input.
+Status generate_key(const InputOptions& options, std::string_view prefix, Origin origin, std::string& key) {
+  key = prefix;
+  if (options.mapping.has_key_field()) key += options.mapping.key_separator;
+  if (get_generated_key_form(options) == GeneratedKeyForm::kFileAndLine) {
+    fmt::format_to(std::back_inserter(key), "{:07}-", uint64_t{origin.file_index} + 1);
+  }
+  fmt::format_to(std::back_inserter(key), "{:012}", uint64_t{origin.line});
+  if (key.size() <= kMaxKeyBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the generated key has {} bytes; the limit is {}", key.size(),
+                    kMaxKeyBytes);
+}
+
 tl::unexpected<Error> make_input_error(const InputOptions& options, Origin origin, const Error& error) {
   return make_error(error.code, "{}: {}", describe_origin(options, origin), error.message);
 }
@@ -62,6 +75,11 @@ std::optional<FileFormat> find_format_by_extension(const std::string& path) {
   if (extension == ".csv" || extension == ".tsv") return FileFormat::kCsv;
   if (extension == ".jsonl" || extension == ".ndjson" || extension == ".json") return FileFormat::kJsonLines;
   return std::nullopt;
+}
+
+GeneratedKeyForm get_generated_key_form(const InputOptions& options) {
+  if (!options.mapping.generates_keys) return GeneratedKeyForm::kNone;
+  return options.paths.size() > 1 ? GeneratedKeyForm::kFileAndLine : GeneratedKeyForm::kLine;
 }
 
 std::string describe_origin(const InputOptions& options, Origin origin) {
@@ -175,10 +193,15 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
                    absl::FunctionRef<Status(const Record&, Origin)> handle_record) {
   uint64_t line = chunk.origin.line;
   const auto get_origin = [&] { return Origin{line, chunk.origin.file_index}; };
-  const auto check_and_handle_record = [&](const Record& record) {
+  std::string generated_key;
+  const auto check_and_handle_record = [&](Record record) -> Status {
     if (options.mapping.table && !options.mapping.key_columns.empty() && is_total_label(record.key)) {
       spdlog::warn("{}: the key {} looks like a sum below the rows, but is imported",
                    describe_origin(options, get_origin()), quote_for_message(record.key));
+    }
+    if (options.mapping.generates_keys) {
+      FSTORE_RETURN_IF_ERROR(generate_key(options, record.key, get_origin(), generated_key));
+      record.key = generated_key;
     }
     return handle_record(record, get_origin());
   };

@@ -75,6 +75,9 @@ class InputReader {
   InputChunk next_;        // Without its text.
 };
 
+enum class GeneratedKeyForm : uint8_t { kNone, kLine, kFileAndLine };
+GeneratedKeyForm get_generated_key_form(const InputOptions& options);
+
 // Parses `chunk`. An error names the file and the line.
 Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
                    absl::FunctionRef<Status(const Record&, Origin)> handle_record);

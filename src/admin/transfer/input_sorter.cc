@@ -71,7 +71,7 @@ class ChunkSorter {
     const FieldMapping& mapping = options_.input.mapping;
     const uint64_t fingerprint = compute_fingerprint(
         kSortStepName, compute_hash(chunk.text), chunk.origin.get_order(), chunk.header_hash,
-        mapping.table.value_or(""), mapping.key_columns, mapping.key_separator,
+        mapping.table.value_or(""), mapping.key_columns, mapping.key_separator, get_generated_key_form(options_.input),
         options_.input.format.value_or(FileFormat::kCsv), mapping.keeps_header_case, options_.duplicate_policy);
     // The parser compares the rows of different chunks, so it must also see those that are sorted already.
     if (state_.has_earlier_result(fingerprint)) {

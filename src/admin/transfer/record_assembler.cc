@@ -25,7 +25,7 @@ std::optional<size_t> FieldMapping::find_key_column(std::string_view name) const
 Result<std::optional<Field>> FieldMapping::classify_field(std::string_view name) const {
   if (find_key_column(name)) return kKeyField;
   if (!table && equals_ignoring_case(name, kFieldNames[kTableField])) return kTableField;
-  if (!key_columns.empty()) return std::nullopt;
+  if (has_named_columns()) return std::nullopt;
   for (const Field field : {kKeyField, kValueField, kEncodingField}) {
     if (equals_ignoring_case(name, kFieldNames.at(field))) return field;
   }
@@ -87,7 +87,7 @@ std::string& RecordAssembler::begin_member(std::string_view name) {
 
 Result<Record> RecordAssembler::finish_record() {
   if (!key_parts_.empty()) FSTORE_RETURN_IF_ERROR(join_key_parts());
-  if (!mapping_.key_columns.empty()) {
+  if (mapping_.has_named_columns()) {
     if (!std::exchange(has_field_[kValueField], true)) fields_[kValueField] = "{";
     fields_[kValueField].push_back('}');
   }
@@ -132,7 +132,7 @@ Result<bool> RecordAssembler::decode_fields(uint64_t& deadline_ms) {
   // A CSV export, which has the field `encoding`, marks only the empty key. One in JSON Lines marks none.
   const auto is_left_blank = [&](Field field) {
     const bool is_checked =
-        format_ == FileFormat::kCsv || (format_ == FileFormat::kJsonLines && !mapping_.key_columns.empty());
+        format_ == FileFormat::kCsv || (format_ == FileFormat::kJsonLines && mapping_.has_named_columns());
     const std::string& text = fields_.at(field);
     return is_checked && has_field_.at(field) && !is_base64.at(field) &&
            (has_field_[kEncodingField] ? text.empty() : is_blank(text));
@@ -156,7 +156,7 @@ Status RecordAssembler::check_record(const Record& record) const {
   if (!mapping_.table && !has_field_[kTableField]) {
     return make_error(ErrorCode::kInvalidArgument, "the field \"table\" is missing; pass --table NAME");
   }
-  if (record.has_row && !has_field_[kKeyField]) {
+  if (record.has_row && mapping_.has_key_field() && !has_field_[kKeyField]) {
     return make_error(ErrorCode::kInvalidArgument, "the key field {} is missing",
                       quote_for_message(mapping_.get_field_name(kKeyField)));
   }

@@ -12,12 +12,14 @@ namespace fstore::transfer {
 // How the named fields of an input (CSV columns or JSON members) become a record.
 struct FieldMapping {
   std::optional<std::string> table;  // Of all rows. Otherwise each names its own.
-  // If there are any, they form the key and the value is a JSON object of the others. Otherwise the fields are
-  // kFieldNames.
   std::vector<std::string> key_columns;
+  bool generates_keys = false;  // parse_chunk() appends each record's line number to its key.
   std::string key_separator = ":";
   bool keeps_header_case = false;
 
+  // If so, the value is a JSON object of the fields that are no key columns. Otherwise the fields are kFieldNames.
+  [[nodiscard]] bool has_named_columns() const { return !key_columns.empty() || generates_keys; }
+  [[nodiscard]] bool has_key_field() const { return !key_columns.empty() || !generates_keys; }
   [[nodiscard]] std::string_view get_field_name(Field field) const {
     return field == kKeyField && !key_columns.empty() ? key_columns.front() : kFieldNames.at(field);
   }

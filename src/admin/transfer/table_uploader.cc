@@ -74,10 +74,11 @@ class RangeWriter {
     ++result_.duplicate_count;
     if (context_.options.duplicate_policy != DuplicatePolicy::kRefuse) return {};
     return make_error(ErrorCode::kInvalidArgument,
-                      "{}: the key {} of table {} is already on {}; to keep one, pass --on-duplicate first or last",
+                      "{}: the key {} of table {} is already on {}; to keep one, pass --on-duplicate first or last{}",
                       describe_origin(context_.options.input, row.get_header().origin), quote_for_message(last_key_),
                       quote_for_message(context_.state.get_table_names()[row.get_key().table_index]),
-                      describe_origin(context_.options.input, last_origin_));
+                      describe_origin(context_.options.input, last_origin_),
+                      context_.options.input.mapping.has_named_columns() ? "; to keep all, pass --generate-keys" : "");
   }
 
   void finish_table() {
