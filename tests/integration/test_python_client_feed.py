@@ -1,5 +1,7 @@
-"""The change feed in the Python client."""
+"""The change feed and expiry in the Python client."""
 
+import math
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -24,6 +26,38 @@ def test_changes_advance_the_session(primary, follower, table):
             consumer.read_changes(cursor, wait=-1)
         with pytest.raises(fstore.RequestError, match="LIMIT"):
             consumer.read_changes(cursor, limit=0)
+
+
+def test_rows_expire_and_the_feed_shows_it(cluster):
+    primary = cluster.start_primary(create_history="24h")
+    with fstore.Client(primary.address, read_timeout=TIMEOUT_S, **TIMEOUTS) as client:
+        session = client.create_session()
+        cursor = session.create_tables("carts")
+        with session.open_transaction() as transaction:
+            transaction.put("carts", "a", "1", ttl=1000)
+            transaction.put_many("carts", {"b": "2", "c": "3"}, ttl=2000)
+            transaction.compare_and_set("carts", "d", expected=None, value="4", ttl=3000.5)
+        [record] = session.read_changes(cursor).records
+        ttls = [change.expiry_time - time.time() for change in record.changes]
+        assert ttls == pytest.approx([1000, 2000, 2000, 3000], abs=TIMEOUT_S)
+        assert session.get_ttl("carts", "d") == pytest.approx(3000, abs=TIMEOUT_S)
+        cursor = session.set_ttl("carts", "b", None)
+        assert (session.get_ttl("carts", "b"), session.get_ttl("carts", "missing")) == (math.inf, None)
+
+        session.set_ttl("carts", "c", 0.0001)
+        changes = []
+
+        def has_expiry():
+            nonlocal cursor
+            cursor, records = session.read_changes(cursor)
+            changes.extend((change.kind, change.key) for record in records for change in record.changes)
+            return ("expire", b"c") in changes
+
+        wait_until(has_expiry, "the feed shows the expiry")
+        assert (changes, session.get("carts", "c")) == ([("put", b"c"), ("expire", b"c")], None)
+        for ttl in (0, -1, math.inf, math.nan):
+            with pytest.raises(ValueError, match="ttl"):
+                session.put("carts", "a", "1", ttl=ttl)
 
 
 def test_iteration_outlasts_its_nodes_and_the_read_timeout(cluster):

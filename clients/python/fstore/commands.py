@@ -1,5 +1,6 @@
 """The read and write commands. Sessions, snapshots and transactions differ only in how they execute them."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
@@ -31,6 +32,17 @@ def format_scan(table: Data, limit: int, reverse: bool) -> Command:
     return ("ROW.SCAN", table, "LIMIT", limit, *(("REV",) if reverse else ()))
 
 
+def convert_ttl(ttl: float) -> int:
+    """Returns whole milliseconds, rounded up so that no row expires early."""
+    if not 0 < ttl < math.inf:
+        raise ValueError(f"ttl is {ttl}, expected a positive number of seconds or None")
+    return max(1, math.ceil(round(ttl * 1000, 3)))
+
+
+def format_put(table: Data, ttl: float | None) -> Command:
+    return ("ROW.PUT", table) if ttl is None else ("ROW.PUTEX", table, convert_ttl(ttl))
+
+
 class Reader(ABC):
     """With `latest`, a read contains every write that any client had acknowledged before the call."""
 
@@ -41,6 +53,11 @@ class Reader(ABC):
     def get(self, table: Data, key: Data, *, latest: bool = False) -> bytes | None:
         value: bytes | None = self._read(("ROW.GET", table, key), latest)
         return value
+
+    def get_ttl(self, table: Data, key: Data, *, latest: bool = False) -> float | None:
+        """Returns the seconds from the log time until the row expires: math.inf if never, and None without a row."""
+        ttl_ms: int = self._read(("ROW.TTL", table, key), latest)
+        return {-2: None, -1: math.inf}.get(ttl_ms, ttl_ms / 1000)
 
     def get_many(self, rows: Iterable[tuple[Data, Data]], *, latest: bool = False) -> list[bytes | None]:
         """Returns the value of each (table, key), all at one position."""
@@ -150,22 +167,37 @@ class Writer(ABC, Generic[WriteResult]):
     def truncate_table(self, name: Data) -> WriteResult:
         return self._write(("TABLE.TRUNCATE", name))
 
-    def put(self, table: Data, key: Data, value: Data) -> WriteResult:
-        return self._write(("ROW.PUT", table, key, value))
+    def put(self, table: Data, key: Data, value: Data, *, ttl: float | None = None) -> WriteResult:
+        """With `ttl`, the row expires after that many seconds. Without, it loses any earlier deadline."""
+        return self._write((*format_put(table, ttl), key, value))
 
     def put_many(
-        self, table: Data, rows: Mapping[str, Data] | Mapping[bytes, Data] | Iterable[tuple[Data, Data]]
+        self,
+        table: Data,
+        rows: Mapping[str, Data] | Mapping[bytes, Data] | Iterable[tuple[Data, Data]],
+        *,
+        ttl: float | None = None,
     ) -> WriteResult:
         pairs = rows.items() if isinstance(rows, Mapping) else rows
-        return self._write(("ROW.PUT", table, *chain.from_iterable((key, value) for key, value in pairs)))
+        return self._write((*format_put(table, ttl), *chain.from_iterable((key, value) for key, value in pairs)))
+
+    def set_ttl(self, table: Data, key: Data, ttl: float | None) -> WriteResult:
+        """Makes the row expire after `ttl` seconds, or never for None. A missing row is not an error."""
+        return self._write(("ROW.EXPIRE", table, key, "NEVER" if ttl is None else convert_ttl(ttl)))
 
     def delete(self, table: Data, *keys: Data) -> WriteResult:
         return self._write(("ROW.DEL", table, *keys))
 
-    def compare_and_set(self, table: Data, key: Data, *, expected: Data | None, value: Data | None) -> WriteResult:
+    def compare_and_set(
+        self, table: Data, key: Data, *, expected: Data | None, value: Data | None, ttl: float | None = None
+    ) -> WriteResult:
         """Raises ConflictError unless the row holds `expected`. For both values, None means no row."""
         condition = ("ABSENT",) if expected is None else ("EXPECT", expected)
-        action = ("DEL",) if value is None else ("PUT", value)
+        action: Command = ("DEL",) if value is None else ("PUT", value)
+        if ttl is not None:
+            if value is None:
+                raise ValueError("ttl requires a value")
+            action += ("PX", convert_ttl(ttl))
         return self._write(("ROW.CAS", table, key, *condition, *action))
 
     def increment(
