@@ -55,7 +55,8 @@ std::optional<Header> read_header(const FieldMapping& mapping, auto reader) {
   if (!cells || header.end_offset == kMaxHeaderBytes) return std::nullopt;
   for (const std::string& cell : *cells) header.cells.emplace_back(trim_column_name(cell));
   const auto is_key_column = [&](const std::string& name) {
-    return mapping.has_key_field() ? mapping.classify_field(name) == kKeyField : !name.empty();
+    return mapping.has_key_field() ? mapping.classify_field(name) == kKeyField
+                                   : name.find_first_not_of(kSeparators) != std::string::npos;
   };
   if (std::ranges::none_of(header.cells, is_key_column)) return std::nullopt;
   // A spreadsheet pads a title with empty cells, and no key column tells it from the header.
