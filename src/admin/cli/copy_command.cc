@@ -2,7 +2,9 @@
 
 #include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
+#include "admin/cli/server_options.h"
 #include "admin/copy/database_copier.h"
+#include "admin/copy/standby_copier.h"
 
 namespace fstore {
 namespace {
@@ -12,13 +14,48 @@ constexpr size_t kMaxConcurrency = 128;
 struct CopyArguments {
   ConnectionArguments connection{.database = {.access = StoreAccess::kRead}};
   copy::CopyOptions options;
+  bool follows_source = false;
+  Duration retention = 1min;
+  MonitorOptions monitor;
+  bool allows_anonymous = false;
 };
 
-Status run_copy(DatabaseClient& source, copy::CopyOptions options) {
+class StandbyEndpoints : public MonitoringServer::Endpoints {
+ public:
+  explicit StandbyEndpoints(const copy::StandbyProgress& progress) : progress_(progress) {}
+
+  std::vector<Metric> collect_metrics() override { return progress_.collect_metrics(); }
+  HttpResponse answer_health() override { return make_text_response(200, "ok"); }
+  HttpResponse answer_readiness(const HttpFields& /*query*/) override {
+    return progress_.current_time.load() != kDistantPast ? make_text_response(200, "ready")
+                                                         : make_text_response(503, "catching up");
+  }
+
+ private:
+  const copy::StandbyProgress& progress_;
+};
+
+Status run_standby_copy(DatabaseClient& source, const CopyArguments& arguments) {
+  Result<MetricsListener> listener = open_metrics_listener(arguments.monitor, arguments.allows_anonymous);
+  FSTORE_RETURN_IF_ERROR(listener);
+  copy::StandbyProgress progress;
+  StandbyEndpoints endpoints(progress);
+  EventLoop loop;
+  loop.start_thread("monitor");
+  MonitoringServer server(std::move(*listener), loop, endpoints);
+  const Status status = copy::follow_database(source, arguments.options, arguments.retention, progress);
+  server.stop();
+  loop.stop();
+  return status;
+}
+
+Status run_copy(DatabaseClient& source, CopyArguments arguments) {
+  copy::CopyOptions& options = arguments.options;
   const Result<std::optional<Credentials>> credentials = read_credentials_from_environment("TO_AWS_");
   FSTORE_RETURN_IF_ERROR(credentials);
   options.destination.credentials = *credentials;
   options.destination.region = get_environment_variable("TO_AWS_REGION");
+  if (arguments.follows_source) return run_standby_copy(source, arguments);
   return copy::copy_database(source, options).map([](const copy::CopySummary& summary) {
     const CopyOrigin& origin = summary.root.origins.back();
     fmt::print("copied {} tables at position {}: wrote {} packs ({} MiB), kept {}, deleted {} objects\n",
@@ -65,14 +102,21 @@ void add_copy_command(CLI::App& app, int& exit_code) {
       ->capture_default_str();
   add_duration_option(command, "--lease", options.lease_duration,
                       "How long the source keeps the pages of a dead or paused copy", 1s);
+  command.add_flag("--follow", arguments->follows_source, "Keep --to current as a standby, until stopped")
+      ->excludes("--position", "--at", "--verify-percent", "--verify-all");
+  add_duration_option(command, "--retention", arguments->retention,
+                      "With --follow: how long the standby keeps replaced objects", 100ms);
+  add_monitor_options(command, arguments->monitor);
+  command.add_flag("--allow-anonymous", arguments->allows_anonymous, "Serve /metrics beyond loopback without a token");
   command.footer(R"(Examples:
   fstore copy --store http://127.0.0.1:7400/fstore --to http://127.0.0.1:7400/backup
+  fstore copy --store http://127.0.0.1:7400/fstore --to http://127.0.0.1:7400/standby --follow
 
 Repeating it transfers only new packs. The previous copy stays intact until the new one is complete.
 If --to needs other keys or another region, set TO_AWS_ACCESS_KEY_ID, TO_AWS_SECRET_ACCESS_KEY and TO_AWS_REGION.)");
   command.callback([arguments, &exit_code] {
-    exit_code = run_with_database(arguments->connection,
-                                  [&](DatabaseClient& source) { return run_copy(source, arguments->options); });
+    exit_code =
+        run_with_database(arguments->connection, [&](DatabaseClient& source) { return run_copy(source, *arguments); });
   });
 }
 

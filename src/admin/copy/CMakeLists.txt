@@ -1,1 +1,1 @@
-fstore_add_library(copy fstore_inspect fstore_prewarm fstore_transfer)
+fstore_add_library(copy fstore_checkpoint fstore_inspect fstore_prewarm fstore_transfer)

@@ -2,22 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
-
 #include "admin/bulk_load/acknowledged_log.h"
 #include "admin/bulk_load/pinned_database.h"
 #include "admin/bulk_load/progress_log.h"
 #include "admin/copy/dropped_packs.h"
 #include "admin/copy/log_merger.h"
-#include "runtime/base/scheduling.h"
 #include "storage/format/coding.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
 namespace {
-
-constexpr size_t kMaxVerifierThreadCount = 8;
 
 bool is_unreadable(const Error& error) { return inspect::is_damage(error) || error.code == ErrorCode::kUnavailable; }
 
@@ -187,15 +182,9 @@ class DatabaseCopier {
       progress->add_bytes(byte_count);
       return check_progress();
     };
-    std::deque<EventLoop> loops(std::min(count_usable_cpus(), kMaxVerifierThreadCount));
-    for (EventLoop& loop : loops) {
-      loop.start_thread("verifier");
-      options.executors.push_back(&loop);
-    }
-    Result<PackCopySummary> summary =
-        output_.run_task(copy_packs(source_.get_store(), catalog_, destination_, options));
-    for (EventLoop& loop : loops) loop.stop();
-    return summary;
+    VerifierThreads verifiers;
+    options.executors = verifiers.list_executors();
+    return output_.run_task(copy_packs(source_.get_store(), catalog_, destination_, options));
   }
 
   [[nodiscard]] Status check_progress() const { return pinned_ ? pinned_->check_lease() : source_.check_interrupt(); }
@@ -212,17 +201,21 @@ class DatabaseCopier {
 
 }  // namespace
 
+Status ping_primary(DatabaseClient& database) {
+  std::string ping;
+  client::append_command(ping, {"PING"});
+  return database.call_primary_once(ping, 1).map([](const auto& /*replies*/) {});
+}
+
 Result<CopySummary> copy_database(DatabaseClient& source, const CopyOptions& options) {
   const Result<std::unique_ptr<DatabaseClient>> output = DatabaseClient::open_prefix(
       {.store = options.destination, .retry_timeout = source.get_retry_timeout()}, source.get_interrupt_flag());
   FSTORE_RETURN_IF_ERROR(output);
-  std::string ping;
-  client::append_command(ping, {"PING"});
-  if (const auto reply = source.call_primary_once(ping, 1); has_error_code(reply, ErrorCode::kUnavailable)) {
+  if (const Status reply = ping_primary(source); has_error_code(reply, ErrorCode::kUnavailable)) {
     spdlog::info("copying without a lease: {}", reply.error().message);
     Result<CopySummary> summary = DatabaseCopier(source, **output, options).run(/*takes_lease=*/false);
     // Only a primary deletes objects, and it can then grant a lease.
-    if (!has_error_code(summary, ErrorCode::kNotFound) || !source.call_primary_once(ping, 1)) return summary;
+    if (!has_error_code(summary, ErrorCode::kNotFound) || !ping_primary(source)) return summary;
     spdlog::info("the source has a primary again; continuing with a lease");
   }
   return DatabaseCopier(source, **output, options).run(/*takes_lease=*/true);

@@ -23,6 +23,9 @@ struct CopySummary {
   bool is_bucket_versioned = false;  // Also false if the store does not tell.
 };
 
+// Fails with kUnavailable if `database` has no primary that could grant a lease.
+Status ping_primary(DatabaseClient& database);
+
 // Makes the destination an independent database with the source's state at the target. Without a past target, that
 // state has every write that was acknowledged before the call. The source needs no running primary.
 Result<CopySummary> copy_database(DatabaseClient& source, const CopyOptions& options);

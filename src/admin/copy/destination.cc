@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "engine/prewarm/hot_set.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/etag_form.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/stored_objects.h"
@@ -151,6 +152,7 @@ Task<Status> Destination::check_root() {
     co_return placeholder.map([&](const CopyClaim&) { root_etag_ = std::move(etag); });
   }
   FSTORE_CO_RETURN_IF_ERROR(root);
+  if (is_standby(*root)) co_return make_refusal("holds a standby, which only fstore copy --follow updates");
   const DatabasePosition write = find_initial_write(*root);
   if (root->origins.empty() ||
       (root->origins.back().database_id != source_.database_id && write.database_id != writer_id_) ||

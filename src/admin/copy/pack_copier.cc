@@ -6,12 +6,13 @@
 #include <ranges>
 #include <set>
 
-#include "admin/inspect/pack_check.h"
+#include "runtime/base/scheduling.h"
 
 namespace fstore::copy {
 namespace {
 
 constexpr uint64_t kChecksumBytes = sizeof(uint64_t);
+constexpr size_t kMaxVerifierThreadCount = 8;
 
 class PackCopier {
  public:
@@ -189,11 +190,7 @@ class PackCopier {
   Future<inspect::PackCheck> start_check(SharedBytes body, const PackUsage& usage) {
     const std::vector<Executor*>& executors = options_.executors;
     Executor& executor = executors.empty() ? Executor::get_current() : *executors[check_count_++ % executors.size()];
-    Promise<inspect::PackCheck> promise;
-    executor.post([promise, body = std::move(body), usage]() mutable {
-      promise.set_value(inspect::check_pack(*body, usage, {}));
-    });
-    return promise.get_future();
+    return start_pack_check(executor, std::move(body), usage);
   }
 
   ObjectStore& source_;
@@ -207,6 +204,28 @@ class PackCopier {
 };
 
 }  // namespace
+
+VerifierThreads::VerifierThreads() : loops_(std::min(count_usable_cpus(), kMaxVerifierThreadCount)) {
+  for (EventLoop& loop : loops_) loop.start_thread("verifier");
+}
+
+VerifierThreads::~VerifierThreads() {
+  for (EventLoop& loop : loops_) loop.stop();
+}
+
+std::vector<Executor*> VerifierThreads::list_executors() {
+  std::vector<Executor*> executors;
+  executors.reserve(loops_.size());
+  for (EventLoop& loop : loops_) executors.push_back(&loop);
+  return executors;
+}
+
+Future<inspect::PackCheck> start_pack_check(Executor& executor, SharedBytes body, const PackUsage& usage) {
+  Promise<inspect::PackCheck> promise;
+  executor.post(
+      [promise, body = std::move(body), usage]() mutable { promise.set_value(inspect::check_pack(*body, usage, {})); });
+  return promise.get_future();
+}
 
 Task<Result<PackCopySummary>> copy_packs(ObjectStore& source, const Catalog& catalog, const Destination& destination,
                                          PackCopyOptions options) {

@@ -1,10 +1,29 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "admin/copy/destination.h"
+#include "admin/inspect/pack_check.h"
+#include "runtime/base/event_loop.h"
 
 namespace fstore::copy {
+
+// The threads on which the pages of packs are verified.
+class VerifierThreads {
+ public:
+  VerifierThreads();
+  ~VerifierThreads();
+  VerifierThreads(const VerifierThreads&) = delete;
+  VerifierThreads& operator=(const VerifierThreads&) = delete;
+
+  std::vector<Executor*> list_executors();
+
+ private:
+  std::deque<EventLoop> loops_;
+};
+
+Future<inspect::PackCheck> start_pack_check(Executor& executor, SharedBytes body, const PackUsage& usage);
 
 struct PackCopyOptions {
   size_t concurrency = 32;

@@ -6,6 +6,7 @@
 
 #include "cluster/checkpoint/garbage_collector.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/checkpoint_ages.h"
 #include "storage/metadata/first_segment.h"
 #include "storage/metadata/history_policy.h"
@@ -228,6 +229,7 @@ Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots
     const Result<StoredRoot> stored = co_await roots.read_root();
     // Until a backup has a primary, `fstore copy` may be adding objects that its next root will name.
     if (stored && !stored->root.origins.empty() && stored->root.primary_address.empty()) continue;
+    if (stored && is_unclaimed_standby(stored->root)) continue;
     Catalog catalog;
     PackId next_pack = 0;
     Status status = stored.map([](const StoredRoot&) {});

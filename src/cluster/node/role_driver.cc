@@ -7,6 +7,7 @@
 
 #include "cluster/checkpoint/full_store_collector.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/root_backup.h"
 
 namespace fstore {
@@ -80,7 +81,8 @@ RoleObservation RoleDriver::make_observation() const {
   result.term = root->term;
   result.failed_term_count = root->term - std::min(root->term, get_checkpoint_term(*root));
   if (const auto snapshot = options_.is_promotable() ? replica_.engine.get_snapshot() : nullptr) {
-    result.can_fail_over = !candidate_.get_store_violation();
+    // A standby has no primary on purpose, and its source may be running.
+    result.can_fail_over = !candidate_.get_store_violation() && !is_unclaimed_standby(*root);
     result.log_sequence = snapshot->get_end_sequence();
   }
   if (components_.primary) {

@@ -7,6 +7,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/root_check.h"
 
@@ -17,15 +18,17 @@ namespace {
 Status separate_from_original(Root& root, std::string_view location, Position position, uint64_t random_bits) {
   const Result<Position> first_position = root.choose_first_position(position, random_bits);
   FSTORE_RETURN_IF_ERROR(first_position);
-  const uint64_t original_id = root.get_public_id(root.location);
+  const std::string original_location = root.location;
+  const uint64_t original_id = root.get_public_id(original_location);
   root.origins.push_back(
       {original_id, position, *first_position, root.origins.empty() ? 1 : root.origins.back().first_term});
   root.duplicate_id = root.get_public_id(location);
+  root.location = location;
   root.log_nodes = {};
   if (root.generation.is_open()) root.generation = {root.generation.serial + 1};
   spdlog::warn(
       "this prefix is a duplicate of database {:016x} in {:?}, and continues as database {:016x} at position {}",
-      original_id, root.location, root.duplicate_id, *first_position);
+      original_id, original_location, root.duplicate_id, *first_position);
   return {};
 }
 
@@ -35,11 +38,11 @@ Task<Result<Root>> make_claim(Log& log, Root root, std::string location, std::st
   ++claim.term;
   claim.primary_address = std::move(address);
   claim.primary_nonce = nonce;
-  if (claim.is_duplicate_at(location)) {
+  // The log of a standby grows until it is sealed, so the start of its position gap is not known yet.
+  if (claim.is_duplicate_at(location) && !is_standby(claim)) {
     const LogEnd end = co_await log.catch_up();
     FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
   }
-  if (!claim.location.empty()) claim.location = std::move(location);
   co_return claim;
 }
 
@@ -105,11 +108,19 @@ Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot 
   // A duplicate may have received a later manifest of its original without the log.
   Future<uint64_t> last_used_id = is_duplicate ? make_ready_future(claimed->root.checkpoint.id)
                                                : tasks.spawn(verify_claim(replica, claimed->root, on_progress));
-  SealRequest request{
-      claimed->root, predecessor_address, is_duplicate, reported_end, [&] { return wait_until_ready(last_used_id); },
-      on_progress};
-  const Result<LogEnd> end = co_await log.seal_earlier_terms(std::move(request));
+  const auto seal_log = [&] {
+    return log.seal_earlier_terms({claimed->root, predecessor_address, is_duplicate, reported_end,
+                                   [&] { return wait_until_ready(last_used_id); }, on_progress});
+  };
+  Result<LogEnd> end = co_await seal_log();
   FSTORE_CO_RETURN_IF_ERROR(end);
+  if (Root root = claimed->root; is_standby(root)) {
+    FSTORE_CO_RETURN_IF_ERROR(separate_from_original(root, replica.store.get_location(), end->position, nonce));
+    claimed = co_await replica.roots.replace_root(std::move(*claimed), std::move(root));
+    FSTORE_CO_RETURN_IF_ERROR(claimed);
+    end = co_await seal_log();  // Writes the segment that follows the gap.
+    FSTORE_CO_RETURN_IF_ERROR(end);
+  }
   claimed = co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed,
                                               last_used_id.take_value());
   FSTORE_CO_RETURN_IF_ERROR(claimed);

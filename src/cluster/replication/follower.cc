@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/format/standby.h"
+
 namespace fstore {
 namespace {
 // Above the age that proofs reach on a healthy stream, yet low enough for the store to keep staleness under a second.
@@ -60,6 +62,7 @@ Task<> Follower::fall_back_to_store() {
   TimePoint advance_time = get_current_time();
   while (true) {
     TimePoint proof_time = get_current_time();
+    const bool follows_standby = is_standby(*replica_.roots.get_newest_root());
     TaskGroup tasks;
     Future<LogEnd> end = tasks.spawn(log_.prove_freshness(address_));
     co_await end.wait_until_ready(proof_time + kMaxStreamProofAge);
@@ -72,7 +75,10 @@ Task<> Follower::fall_back_to_store() {
       const LogEnd log_end = end.take_value();
       proof_time = log_end.time;
       if (std::exchange(free_slot, log_end.free_slot) != log_end.free_slot) advance_time = proof_time;
-      if (log_end.is_proof) replica_.engine.certify_freshness(log_end.get_freshness());
+      Freshness freshness = log_end.get_freshness();
+      // The end of a standby's log bounds what its nodes have served, but not what the source has acknowledged.
+      if (follows_standby) freshness.acknowledged = {};
+      if (log_end.is_proof) replica_.engine.certify_freshness(freshness);
     }
     replica_.errors.mark_started();
     // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.

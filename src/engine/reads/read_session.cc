@@ -285,6 +285,7 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
   if (requires_first_read_barrier(request) && servable.time < request.arrival_time) {
     return "the node cannot prove that it has every position served before this connection; retry, or pass AFTER";
   }
+  if (acknowledged.time == kDistantPast) return "the node follows a standby, and cannot prove LATEST or MAXSTALE";
   return fmt::format("{} was last proven current {} ms ago, which does not satisfy {}", subject,
                      to_milliseconds(service_.executor.get_time() - acknowledged.time),
                      options.is_latest && acknowledged.time < request.arrival_time ? "LATEST" : "MAXSTALE");

@@ -445,8 +445,10 @@ ClientActivity measure_activity(ServerState& context) {
   return activity;
 }
 
-// Every acknowledged write is servable, so either bound proves freshness.
+// Every acknowledged write is servable, so either bound proves freshness. On a standby, which has only the second
+// bound, that does not hold.
 Duration get_staleness(const Snapshot& snapshot, TimePoint now) {
+  if (snapshot.freshness.acknowledged.time == kDistantPast) return now - kDistantPast;
   return now - std::max(snapshot.freshness.acknowledged.time, snapshot.freshness.servable.time);
 }
 

@@ -1,0 +1,165 @@
+#include "admin/copy/checkpoint_shipper.h"
+
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::copy {
+namespace {
+
+constexpr Duration kRootPollInterval = 250ms;
+constexpr Duration kLogPollInterval = 20ms;
+constexpr size_t kConcurrency = 32;
+// A longer log is skipped, since a node on the standby would have to hold it in memory.
+constexpr uint64_t kMaxSegmentBacklog = 4096;
+
+uint64_t get_first_retained_id(const Root& root) { return root.checkpoint.id + 1 - root.checkpoint_terms.size(); }
+
+}  // namespace
+
+Task<Status> CheckpointShipper::load_catalog() {
+  const std::optional<Root> root = standby_.get_root();
+  if (!root) co_return Status();
+  Result<Catalog> catalog = co_await standby_.retry_request([&] { return read_catalog(standby_.get_store(), *root); });
+  if (!catalog) co_return make_error(catalog.error().code, "the catalog of --to: {}", catalog.error().message);
+  catalog_ = std::move(*catalog);
+  catalog_.tables.clear();
+  progress_.checkpoint_position = root->checkpoint.point.position;
+  co_return Status();
+}
+
+Task<Status> CheckpointShipper::run(LogShipper& log) {
+  std::optional<GarbageCollector> collector;
+  if (const Root root = standby_.get_root().value_or(Root()); root.term == get_checkpoint_term(root)) {
+    update_collector(collector, {root});
+  }
+  while (true) {
+    const TimePoint start_time = get_current_time();
+    Result<Root> root = co_await standby_.read_source_root();
+    FSTORE_CO_RETURN_IF_ERROR(root);
+    if (root->get_log_floor() > log.get_stored_sequence() + kMaxSegmentBacklog) {
+      co_return make_error(ErrorCode::kNotFound, "the standby is {} segments behind",
+                           root->get_log_floor() - log.get_stored_sequence());
+    }
+    const Result<Changes> changes = co_await read_changes(std::move(*root));
+    FSTORE_CO_RETURN_IF_ERROR(changes);
+    while (log.get_stored_sequence() < changes->root.get_log_floor()) co_await sleep_for(kLogPollInterval);
+    FSTORE_CO_RETURN_IF_ERROR(co_await publish_changes(*changes, &log));
+    update_collector(collector, *changes);
+    co_await sleep_until(start_time + kRootPollInterval);
+  }
+}
+
+Task<Status> CheckpointShipper::ship_checkpoint(Root root) {
+  const Result<Changes> changes = co_await read_changes(std::move(root));
+  FSTORE_CO_RETURN_IF_ERROR(changes);
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.list_packs());
+  co_return co_await publish_changes(*changes, nullptr);
+}
+
+// No lease holds these objects, so they are read before the packs.
+Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root root) {
+  const std::optional<Root> previous = standby_.get_root();
+  Changes changes;
+  changes.has_full_catalog = !previous || get_first_retained_id(root) > previous->checkpoint.id + 1;
+  const uint64_t catalog_id = root.catalog_checkpoint_id;
+  const uint64_t first_id = changes.has_full_catalog ? std::max<uint64_t>(catalog_id, 1) : previous->checkpoint.id + 1;
+  const uint64_t first_retained_id = changes.has_full_catalog ? first_id : get_first_retained_id(*previous);
+  while (get_first_retained_id(root) < first_retained_id) root.checkpoint_terms.erase(root.checkpoint_terms.begin());
+
+  std::vector<PutRequest>& objects = changes.objects;
+  if (changes.has_full_catalog || catalog_id != previous->catalog_checkpoint_id) {
+    for (uint32_t index = 0; index < root.catalog_shard_count; ++index) {
+      objects.push_back({get_catalog_shard_key(root.get_checkpoint_name(catalog_id), index)});
+    }
+  }
+  const size_t shard_count = objects.size();
+  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
+    objects.push_back({get_manifest_key(root.get_checkpoint_name(id))});
+  }
+  std::vector<Manifest>& manifests = changes.manifests;
+  manifests.resize(objects.size());
+  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
+    objects.push_back({get_page_list_key(root.get_checkpoint_name(id))});
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {
+    return standby_.retry_request([&, index] {
+      return read_checkpoint_object(objects[index], index < manifests.size() ? &manifests[index] : nullptr);
+    });
+  }));
+  if (!changes.has_full_catalog) {
+    manifests.erase(manifests.begin(), manifests.begin() + std::ptrdiff_t(shard_count));
+  } else if (catalog_id > 0) {
+    manifests.erase(manifests.begin() + std::ptrdiff_t(shard_count));  // The shards include its changes.
+  }
+  changes.root = std::move(root);
+  co_return changes;
+}
+
+// Without `manifest`, the object is a page list.
+Task<Status> CheckpointShipper::read_checkpoint_object(PutRequest& object, Manifest* manifest) {
+  const Result<StoredObject> stored = co_await standby_.get_source().get_object({object.key});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  object.body = stored->body;
+  if (manifest == nullptr) co_return decode_object<PageList>(*object.body).map([](const PageList& /*list*/) {});
+  co_return decode_object<Manifest>(*object.body).map([&](Manifest decoded) {
+    decoded.tables = std::vector<CatalogEntry>();
+    *manifest = std::move(decoded);
+  });
+}
+
+Task<Status> CheckpointShipper::publish_changes(const Changes& changes, LogShipper* log) {
+  absl::btree_map<PackId, PackUsage> new_packs;
+  for (const Manifest& manifest : changes.manifests) {
+    for (const PositionGap& gap : manifest.position_gaps) {
+      if (const Position position = catalog_.checkpoint.point.position; gap.start < position && position < gap.end) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "the standby has position {}, but the source has lost writes after position {}; start a "
+                             "primary on the standby, or choose an empty prefix",
+                             position, gap.start);
+      }
+    }
+    for (const PackUsage& usage : manifest.packs) {
+      if (usage.live_bytes == 0) {
+        new_packs.erase(usage.pack);
+      } else if (!catalog_.packs.contains(usage.pack)) {
+        new_packs[usage.pack] = usage;
+      }
+    }
+  }
+  std::vector<PackUsage> packs;
+  for (const auto& [pack, usage] : new_packs) {
+    if (log == nullptr || !log->take_copied_pack(pack)) packs.push_back(usage);
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.raise_term(changes.root.term));
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.copy_packs(std::move(packs)));
+  FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(changes.objects.size(), kConcurrency, [&](size_t index) {
+    return standby_.write_object(changes.objects[index].key, changes.objects[index].body);
+  }));
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.publish_checkpoint(changes.root));
+  if (changes.has_full_catalog) catalog_ = {};
+  for (const Manifest& manifest : changes.manifests) catalog_.apply_manifest(manifest);
+  progress_.checkpoint_position = changes.root.checkpoint.point.position;
+  co_return Status();
+}
+
+// A collector deletes the unused objects of the terms before that of its root. So it starts only with a checkpoint that
+// the source has had in that term: an earlier one may have successors of an earlier term, which are being copied.
+void CheckpointShipper::update_collector(std::optional<GarbageCollector>& collector, const Changes& changes) {
+  const Root root = standby_.get_root().value_or(Root());
+  if (changes.has_full_catalog || root.term != collector_term_) collector.reset();
+  if (root.term != changes.root.term) return;
+  if (!collector) {
+    collector.emplace(standby_.get_store(), standby_.get_roots(), standby_.get_errors(), retention_, root, catalog_,
+                      HeldPacks());
+    collector->keep_store_check_objects();
+    collector_term_ = root.term;
+    return;
+  }
+  PackId next_pack = make_pack_id(root.term, 0);
+  if (const auto end = catalog_.packs.lower_bound(kFirstImportPack); end != catalog_.packs.begin()) {
+    next_pack = std::max(next_pack, std::prev(end)->first + 1);
+  }
+  for (const Manifest& manifest : changes.manifests) collector->note_published_checkpoint(root, manifest, next_pack);
+  collector->note_stored_root(root);
+}
+
+}  // namespace fstore::copy

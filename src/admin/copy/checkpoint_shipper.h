@@ -1,0 +1,44 @@
+#pragma once
+
+#include "admin/copy/log_shipper.h"
+#include "cluster/checkpoint/garbage_collector.h"
+
+namespace fstore::copy {
+
+// Copies the checkpoints of the source to a standby, and collects the standby's garbage. After an error other than
+// kNotFound, it must not be used again.
+class CheckpointShipper {
+ public:
+  CheckpointShipper(StandbyStore& standby, Duration retention, StandbyProgress& progress)
+      : standby_(standby), retention_(retention), progress_(progress) {}
+
+  // Called first.
+  Task<Status> load_catalog();
+  // Publishes each checkpoint once `log` has stored the segments before it. Returns only an error: kNotFound if the
+  // standby is so far behind that it needs ship_checkpoint().
+  Task<Status> run(LogShipper& log);
+  // Publishes the checkpoint of the source's `root`, without the log before it. No LogShipper may be running.
+  Task<Status> ship_checkpoint(Root root);
+
+ private:
+  // What the standby lacks of one root of the source.
+  struct Changes {
+    Root root;                        // It retains only the checkpoints that the standby will have.
+    bool has_full_catalog = false;    // Otherwise `manifests` follow the standby's checkpoint.
+    std::vector<Manifest> manifests;  // Without their tables.
+    std::vector<PutRequest> objects;
+  };
+
+  Task<Result<Changes>> read_changes(Root root);
+  Task<Status> read_checkpoint_object(PutRequest& object, Manifest* manifest);
+  Task<Status> publish_changes(const Changes& changes, LogShipper* log);
+  void update_collector(std::optional<GarbageCollector>& collector, const Changes& changes);
+
+  StandbyStore& standby_;
+  Duration retention_;
+  StandbyProgress& progress_;
+  Catalog catalog_;  // Of the standby's checkpoint, without the tables.
+  Term collector_term_ = 0;
+};
+
+}  // namespace fstore::copy

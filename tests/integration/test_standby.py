@@ -1,0 +1,307 @@
+"""`fstore copy --follow`: the standby advances, survives interruptions, and can replace its source."""
+
+import json
+import math
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from urllib.error import URLError
+from urllib.request import urlopen
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.erasure import MarkerSearch
+from harness.ports import format_address
+from harness.request_gate import start_request_gate
+from harness.router import spawn_router
+from harness.store import format_store_url
+from harness.transfer import (
+    generate_tables,
+    read_tables,
+    run_command,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
+from harness.waiting import TIMEOUT_S, wait_until
+
+FAST_COLLECTION = {"retention": "1s", "snapshot_timeout": "200ms", "checkpoint_interval": "100ms"}
+WAIT_MS = int(TIMEOUT_S * 1000)
+TABLES = {b"t": {b"key": b"old"}}
+
+
+@pytest.fixture
+def standby(binary, tmp_path, pytestconfig):
+    """A cluster with another store, whose bucket has the same name, and no nodes."""
+    (tmp_path / "standby").mkdir()
+    with closing(Cluster(binary, tmp_path / "standby", pytestconfig.getoption("--store"))) as cluster:
+        cluster.start_store()
+        yield cluster
+
+
+class Copier:
+    def __init__(self, source, standby, **options):
+        self.metrics_address = format_address(source.reserve_ports())
+        options = {"to": format_store_url(standby.store_port), "metrics_listen": self.metrics_address} | options
+        self.process = start_command(source, "copy", follow=True, **options)
+
+    def get_metric(self, name):
+        """Returns NaN until the process listens."""
+        self.process.assert_running()
+        try:
+            with urlopen(f"http://{self.metrics_address}/metrics", timeout=TIMEOUT_S) as response:
+                lines = response.read().decode().splitlines()
+        except URLError:
+            return math.nan
+        return next(float(line.split()[1]) for line in lines if line.startswith(f"fstore_standby_{name} "))
+
+    def wait_for_position(self, position, name="position"):
+        wait_until(lambda: self.get_metric(name) >= position, f"the standby's {name} reaches {position}")
+
+
+def read_row(client, key, token):
+    return client.read("ROW.GET", "t", key, "AFTER", token, "WAIT", WAIT_MS).result
+
+
+def get_log_end(cluster):
+    return json.loads(run_successfully(cluster, "inspect", json=True))["log_end_position"]
+
+
+@contextmanager
+def write_continuously(node):
+    """Yields the list of the positions of the writes. Write N puts the key N."""
+    positions = []
+    stop_event = threading.Event()
+
+    def write_rows():
+        client = node.connect()
+        while not stop_event.wait(0.002):
+            positions.append(client.write("ROW.PUT", "t", len(positions), "value"))
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(write_rows)
+        try:
+            yield positions
+        finally:
+            stop_event.set()
+        future.result()
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("uses_log_nodes", [False, True])
+def test_standby_follows_a_failover_and_replaces_the_source(cluster, standby, tmp_path, uses_log_nodes):
+    cluster.uses_log_nodes = uses_log_nodes
+    primary = cluster.start_primary()
+    tables = generate_tables("shop:", [500, 0]) | TABLES
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(write_tables(primary.connect(), tables))
+    follower = standby.start_follower()
+    reader = follower.connect()
+    assert reader.read("ROW.GET", "t", "key").result == b"old"
+    reader.expect_error("STALE", "ROW.GET", "t", "key", "LATEST", "WAIT", 300)
+    reader.expect_error("STALE", "ROW.GET", "t", "key", "MAXSTALE", 60_000, "WAIT", 300)
+
+    primary.kill()
+    writer = cluster.start_primary().connect()
+    imported_tables = generate_tables("imported:", [500])
+    run_successfully(cluster, "import", write_shuffled_file(tmp_path / "rows.jsonl", imported_tables))
+    copied_token = writer.write("ROW.PUT", "t", "key", "new")
+    assert read_row(reader, "key", copied_token) == b"new"
+    follower.wait_for_checkpoint(copied_token)
+    assert copier.get_metric("resynchronizations_total") == 1
+    assert copier.process.stop() == 0
+    run_successfully(standby, "inspect", verify=True)
+    lost_token = writer.write("ROW.PUT", "t", "key", "lost")
+
+    successor = standby.start_primary()
+    own_token = successor.connect().write("ROW.PUT", "t", "other", "own")
+    for node in [successor, follower, standby.start_follower()]:
+        client = node.connect()
+        assert read_row(client, "key", own_token) == read_row(client, "key", copied_token) == b"new"
+        client.expect_error("DIVERGED", "ROW.GET", "t", "key", "AFTER", lost_token)
+        assert read_tables(client) == tables | imported_tables | {b"t": {b"key": b"new", b"other": b"own"}}
+    successor.kill()
+    assert read_row(standby.start_primary().connect(), "other", own_token) == b"own"
+    run_successfully(standby, "inspect", verify=True)
+    # The source's primary and log nodes are unaffected.
+    assert read_row(writer, "key", writer.write("ROW.PUT", "t", "key", "source")) == b"source"
+
+
+def test_primary_on_the_standby_ends_the_copying_at_an_exact_position(cluster, standby):
+    primary = cluster.start_primary(checkpoint_interval="100ms")
+    write_tables(primary.connect(), {b"t": {}})
+    copier = Copier(cluster, standby)
+    with write_continuously(primary) as positions:
+        wait_until(lambda: len(positions) > 20, "the source has writes")
+        copier.wait_for_position(positions[-1])
+        # The candidate reads the log, and its claim is then held while the copier adds segments and roots.
+        gate = start_request_gate(standby)
+        gate.hold_from("PUT", "/root")
+        successor = standby.spawn_node("primary", store=format_store_url(gate.port))
+        gate.wait_until_holding()
+        copier.wait_for_position(positions[-1] + 1)
+        gate.release_requests()
+        successor.wait_until_primary()
+        assert copier.process.wait_for_exit() == 0
+    positions.append(primary.connect().write("ROW.PUT", "t", len(positions), "value"))
+    client = successor.connect()
+    row_count = len(read_tables(client)[b"t"])
+    assert read_row(client, row_count - 1, positions[row_count - 1]) == b"value"
+    client.expect_error("DIVERGED", "ROW.GET", "t", "key", "AFTER", positions[row_count])
+    run_successfully(standby, "inspect", verify=True)
+
+
+@pytest.mark.parametrize("path_part", ["/log/", "/packs/", "/root"])
+def test_late_requests_of_the_copier_do_not_change_a_promoted_standby(cluster, standby, path_part):
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    gate = start_request_gate(standby)
+    copier = Copier(cluster, standby, to=format_store_url(gate.port))
+    copier.wait_for_position(write_tables(writer, TABLES))
+    gate.hold_from("PUT", path_part)
+    writer.write("ROW.PUT", "t", "key", "held")
+    gate.wait_until_holding()
+    primary.kill()
+    lost_token = cluster.start_primary().connect().write("ROW.PUT", "t", "lost", "value")
+    successor = standby.start_primary()
+    successor.wait_for_checkpoint(successor.connect().write("ROW.PUT", "t", "own", "value"))
+    expected_tables = read_tables(successor.connect())
+    gate.release_requests()
+    assert copier.process.wait_for_exit() == 0
+    successor.kill()
+    client = standby.start_primary().connect()
+    assert read_tables(client) == expected_tables
+    client.expect_error("DIVERGED", "ROW.GET", "t", "key", "AFTER", lost_token)
+    run_successfully(standby, "inspect", verify=True)
+
+
+def test_killed_copier_holds_nothing_and_resumes_after_the_log_is_collected(cluster, standby):
+    primary = cluster.start_primary(create_history="0", **FAST_COLLECTION)
+    writer = primary.connect()
+    write_tables(writer, generate_tables("dropped:", [1000]))
+    copier = Copier(cluster, standby, retention="1s")
+    copier.wait_for_position(write_tables(writer, TABLES))
+    copier.wait_for_position(writer.write("ROW.PUT", "t", "key", "copied"), "checkpoint_position")
+    reader = standby.start_follower().connect()
+    copier.process.kill()
+
+    writer.write("TABLE.DROP", "dropped:0")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "key", "skipped"))
+    old_keys = {*cluster.store.list_objects("log/"), *standby.store.list_objects("packs/")}
+    token = writer.write("ROW.PUT", "t", "key", "new")
+    run_successfully(cluster, "purge", dropped_only=True)
+    wait_until(lambda: sum(cluster.store.list_objects("packs/").values()) < 100_000, "the source frees the table")
+    assert old_keys - set(cluster.store.list_objects())
+
+    copier.process.restart()
+    assert read_row(reader, "key", token) == b"new"
+    wait_until(lambda: sum(standby.store.list_objects("packs/").values()) < 100_000, "the standby frees the table")
+    assert read_row(reader, "key", writer.write("ROW.PUT", "t", "key", "newest")) == b"newest"
+    assert read_tables(standby.start_primary().connect()) == {b"t": {b"key": b"newest"}}
+    run_successfully(standby, "inspect", verify=True)
+
+
+def test_interrupted_first_copy_is_resumed_and_is_no_database(cluster, standby):
+    tables = generate_tables("shop:", [500])
+    position = write_tables(cluster.start_primary().connect(), tables)
+    gate = start_request_gate(standby)
+    gate.hold_from("PUT", "/checkpoints/")
+    copier = Copier(cluster, standby, to=format_store_url(gate.port), lease="1s")
+    gate.wait_until_holding()
+    assert copier.get_metric("lag_seconds") == math.inf
+    copier.process.kill()
+    gate.release_requests()
+    assert standby.spawn_node("primary").wait_for_exit() == 1
+    assert run_command(cluster, "copy", to=format_store_url(standby.store_port)).returncode == 1
+    copier.process.restart()
+    copier.wait_for_position(position)
+    assert read_tables(standby.start_primary().connect()) == tables
+
+
+def test_lag_grows_during_an_outage_and_copying_resumes(cluster, standby):
+    writer = cluster.start_primary().connect()
+    proxy = cluster.start_proxy(standby.store_port)
+    copier = Copier(cluster, standby, to=format_store_url(proxy.port), retry_timeout="1s")
+    copier.wait_for_position(write_tables(writer, TABLES))
+    proxy.reject_requests("PUT", status=503)
+    token = writer.write("ROW.PUT", "t", "key", "new")
+    wait_until(lambda: 2 < copier.get_metric("lag_seconds") < math.inf, "the lag exceeds 2 s")
+    assert copier.get_metric("position") < token
+    proxy.heal()
+    copier.wait_for_position(token)
+    wait_until(lambda: copier.get_metric("lag_seconds") < 2, "the lag falls below 2 s")
+
+
+def test_purge_reaches_the_standby(cluster, standby):
+    writer = cluster.start_primary(create_history="0", **FAST_COLLECTION).connect()
+    search = MarkerSearch(b"personal-data")
+    copier = Copier(cluster, standby, retention="1s")
+    copier.wait_for_position(write_tables(writer, TABLES))
+    position = write_tables(writer, {b"personal-data-table": {b"key": b"personal-data"}})
+    copier.wait_for_position(
+        max(position, writer.write("ROW.PUT", "t", "gone", "personal-data")), "checkpoint_position"
+    )
+    assert search.search_store(standby.store)
+    writer.write("TABLE.DROP", "personal-data-table")
+    writer.write("ROW.DEL", "t", "gone")
+    run_successfully(cluster, "purge")
+    wait_until(lambda: not search.search_store(standby.store), "the standby has no purged row")
+    assert read_tables(standby.start_primary().connect()) == TABLES
+
+
+@pytest.mark.parametrize("uses_log_nodes", [False, True])
+def test_planned_switch_and_the_way_back_lose_nothing(cluster, standby, uses_log_nodes):
+    cluster.uses_log_nodes = uses_log_nodes
+    source, primary = cluster, cluster.start_primary()
+    source_url, tokens = format_store_url(cluster.store_port), [write_tables(primary.connect(), TABLES)]
+    for target, url in [(standby, format_store_url(standby.store_port)), (cluster, source_url + "/returned")]:
+        copier = Copier(source, target, to=url)
+        copier.wait_for_position(tokens[-1])
+        tokens.append(primary.connect().write("ROW.PUT", "t", "key", len(tokens)))
+        assert primary.stop() == 0
+        copier.wait_for_position(get_log_end(source))
+        source, primary = target, target.start_primary(store=url)
+        assert copier.process.wait_for_exit() == 0
+        assert {read_row(primary.connect(), "key", token) for token in tokens} == {b"%d" % (len(tokens) - 1)}
+
+
+def test_promotable_follower_of_a_standby_takes_over_only_on_request(cluster, standby):
+    writer = cluster.start_primary().connect()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(write_tables(writer, TABLES))
+    follower = standby.start_follower(promotable=True, failover_timeout="200ms")
+    router_node = spawn_router(standby, [follower.address])
+    router_node.wait_for_info(healthy_nodes=1)
+    router = router_node.connect()
+    router.expect_error("STALE", "ROW.GET", "t", "key", "MAXSTALE", 60_000, "WAIT", 1500)
+    assert read_row(router, "key", writer.write("ROW.PUT", "t", "key", "new")) == b"new"
+    assert follower.has_info(role="follower")
+    follower.connect().call("PROMOTE")
+    follower.wait_until_primary()
+    assert copier.process.wait_for_exit() == 0
+    assert read_tables(follower.connect()) == {b"t": {b"key": b"new"}}
+
+
+def test_other_contents_of_the_destination_are_refused(cluster, standby):
+    position = write_tables(cluster.start_primary().connect(), TABLES)
+    source_url, standby_url = format_store_url(cluster.store_port), format_store_url(standby.store_port)
+    standby.store.put_object("foreign/file", b"data")
+    run_successfully(cluster, "copy", to=standby_url + "/backup")
+    standby.start_primary(store=standby_url + "/other")
+    standby.start_primary(store=standby_url + "/old", create_format=4)
+    Copier(cluster, standby, to=standby_url + "/standby").wait_for_position(position)
+    for store, destination, follow, message in [
+        (source_url, standby_url + "/foreign", True, "holds other objects"),
+        (source_url, standby_url + "/backup", True, "holds a backup"),
+        (source_url, standby_url + "/other", True, "has had a primary"),
+        (source_url, source_url, True, "has had a primary"),
+        (standby_url + "/other", standby_url + "/standby", True, "standby of another database"),
+        (standby_url + "/standby", standby_url + "/empty", True, "a source that has had a primary"),
+        (standby_url + "/old", standby_url + "/empty", True, "needs stored format 5"),
+        (source_url, standby_url + "/standby", False, "holds a standby"),
+    ]:
+        result = run_command(cluster, "copy", store=store, to=destination, **({"follow": True} if follow else {}))
+        assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+    assert not standby.store.list_objects("empty/")
