@@ -28,6 +28,7 @@ from bench.scenarios import (
     shop,
     slow_follower,
     soak,
+    standby,
     strings,
     write_rate,
 )
@@ -59,6 +60,7 @@ SCENARIOS = {
     "capacity": capacity.CAPACITY,
     "restart": restart.RESTART,
     "failover": failover.FAILOVER,
+    "standby": standby.STANDBY,
     "overload": overload.OVERLOAD,
     "backup": backup.BACKUP,
     "feed": feed.FEED,

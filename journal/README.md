@@ -117,6 +117,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [History and restore](history.md)
 - [Copying a running database](copy.md)
 - [Verifying the packs of earlier copies](copy-verification.md)
+- [A standby that follows its source](standby.md)
 - [Erasing deleted rows](purge.md)
 - [The deadline of a purge](purge-deadlines.md)
 - [A purge of a versioned bucket](purge-of-versioned-buckets.md)

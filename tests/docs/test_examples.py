@@ -36,6 +36,7 @@ PAGES = {
     "docs/redis-libraries.md": [],
     "docs/router.md": [],
     "docs/security.md": [],
+    "docs/standby.md": [START_CLUSTER],
     "docs/tutorial.md": [],
 }
 

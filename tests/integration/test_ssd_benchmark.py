@@ -97,6 +97,7 @@ def test_peak_scenario_reports_each_kind_of_request(cluster, pytestconfig, path)
         ("overload --phases burst", "flood_served_per_s"),
         (f"backup --no-history --primary-option {SHORT_RETENTION} --follower-option {SHORT_RETENTION}", "reads_per_s"),
         ("failover --events promote", "write_outage_s"),
+        ("standby --store-round-trip-ms 10", "write_outage_s"),
         ("router-cost --followers 1 --systems fstore --paths router", "reads_per_s"),
         ("router-faults --followers 2 --systems fstore --paths router --faults empty", "worst_second_p99_ms"),
         ("router-failover --followers 1 --paths router", "slowest_write_ms"),

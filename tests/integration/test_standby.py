@@ -61,6 +61,12 @@ class Copier:
         wait_until(lambda: self.get_metric(name) >= position, f"the standby's {name} reaches {position}")
 
 
+def promote_and_read_tables(standby, copier):
+    tables = read_tables(standby.start_primary().connect())
+    assert copier.process.wait_for_exit() == 0
+    return tables
+
+
 def read_row(client, key, token):
     return client.read("ROW.GET", "t", key, "AFTER", token, "WAIT", WAIT_MS).result
 
@@ -189,17 +195,16 @@ def test_killed_copier_holds_nothing_and_resumes_after_the_log_is_collected(clus
 
     writer.write("TABLE.DROP", "dropped:0")
     primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "key", "skipped"))
-    old_keys = {*cluster.store.list_objects("log/"), *standby.store.list_objects("packs/")}
     token = writer.write("ROW.PUT", "t", "key", "new")
     run_successfully(cluster, "purge", dropped_only=True)
     wait_until(lambda: sum(cluster.store.list_objects("packs/").values()) < 100_000, "the source frees the table")
-    assert old_keys - set(cluster.store.list_objects())
 
     copier.process.restart()
     assert read_row(reader, "key", token) == b"new"
+    assert copier.get_metric("resynchronizations_total") > 0
     wait_until(lambda: sum(standby.store.list_objects("packs/").values()) < 100_000, "the standby frees the table")
     assert read_row(reader, "key", writer.write("ROW.PUT", "t", "key", "newest")) == b"newest"
-    assert read_tables(standby.start_primary().connect()) == {b"t": {b"key": b"newest"}}
+    assert promote_and_read_tables(standby, copier) == {b"t": {b"key": b"newest"}}
     run_successfully(standby, "inspect", verify=True)
 
 
@@ -217,7 +222,7 @@ def test_interrupted_first_copy_is_resumed_and_is_no_database(cluster, standby):
     assert run_command(cluster, "copy", to=format_store_url(standby.store_port)).returncode == 1
     copier.process.restart()
     copier.wait_for_position(position)
-    assert read_tables(standby.start_primary().connect()) == tables
+    assert promote_and_read_tables(standby, copier) == tables
 
 
 def test_lag_grows_during_an_outage_and_copying_resumes(cluster, standby):
@@ -248,7 +253,7 @@ def test_purge_reaches_the_standby(cluster, standby):
     writer.write("ROW.DEL", "t", "gone")
     run_successfully(cluster, "purge")
     wait_until(lambda: not search.search_store(standby.store), "the standby has no purged row")
-    assert read_tables(standby.start_primary().connect()) == TABLES
+    assert promote_and_read_tables(standby, copier) == TABLES
 
 
 @pytest.mark.parametrize("uses_log_nodes", [False, True])

@@ -1,0 +1,51 @@
+# A standby that follows its source
+
+**Problem.** A copy is as old as its last run, each run gives it a new database id, and its followers then exit. The loss of a region lost everything since that run.
+The target: at 10,000 writes a second and 70 ms between the stores, lose at most 5 s, and resume writes within 10 s.
+
+## What the standby is
+
+| Option | Verdict |
+| --- | --- |
+| Repeat `fstore copy` in a loop | Each run lists all packs, writes a full catalog and draws a new id. No follower survives it. |
+| Replay the change feed into a second primary | Positions differ, so no token survives. It needs a running primary and repeats all compactions. |
+| The store's own replication | It has no order, so a root can arrive before its packs, and a segment before earlier ones. |
+| **The source's objects under their own names, in a safe order, with a root of its own** | Chosen. This is a duplicate, which nodes already knew how to read and to take over. |
+
+The root's location is `standby of BUCKET/PREFIX/`. It matches no real location, so the prefix is a duplicate even if both buckets have one name. No stored field was added.
+The root has no primary address, no log nodes and no generation, so no node of the standby knows an address of the source. It has no history either: that would need the held packs
+and a day of log, and would delay purges by the window. Format 5 is required, because a follower of 0.4.0 would take the end of the log for a proof of freshness.
+
+## Fencing
+
+A primary can start at any moment, and the copier can be paused for any time.
+
+- **Roots** are replaced with `If-Match`, so the claim stops them.
+- **Segments** are written with `If-None-Match`, at most 32 ahead of the first unfinished one. The seal stops them, as it stops a deposed primary.
+- **Terms.** After a failover of the source, the copier would write names of the very term that a primary of the standby claims. So it raises the term in the standby's root before it writes any object of that term.
+- **Imports** have names from their lease id. Their packs are copied only after the log that has the lease. A resynchronization has no such log, so all packs are written with `If-None-Match` too.
+- **The position gap.** A duplicate's first claim records where its log ends. A standby's log grows between that read and the seal, so tokens that had arrived would get `DIVERGED`.
+  The primary therefore claims, seals, and only then records the gap with a second update of the root. If it fails in between, the next candidate finds a standby again.
+
+## The log
+
+A segment states how many earlier ones were in flight, and readers use that to detect a lost object. With a fast source that count is 0, and honoring it allows 14 segments a second over 70 ms,
+where the source writes 80. The copier therefore encodes each segment again with the largest count. The bytes are the same in every run, so a restart compares the segments after the standby's checkpoint
+instead of searching for the end of its log.
+
+The copier reads only the source's store. Subscribing to the primary would save the 250 ms for which log nodes hold a write, but needs a second path and a node's rights.
+
+## Holding the source's objects
+
+A lease for the whole run would hold packs that the copier has long copied, and each new one is a write and a checkpoint. The retention of 60 s covers an ordinary lag, so the copier holds nothing. Only a
+resynchronization takes a lease. It ends after `--retry-timeout` if the standby's store is down.
+
+## Freshness
+
+A follower proves two bounds. One covers what any node has served, and is needed for the first read of a connection. The standby's log proves that for the standby's nodes. The other covers acknowledged
+writes, and is never proven. Deriving it from the times in segments would compare the clocks of two regions.
+
+## Garbage
+
+The copier runs the primary's collector on the standby. That collector deletes the unused objects of earlier terms, which would include the packs being copied for a checkpoint of the previous term. So it
+starts only with a checkpoint that the source has had in the term of the standby's root.
