@@ -62,10 +62,18 @@ class PurgeTest : public ClusterFixture {
 
 TEST_F(PurgeTest, CostFollowsTheScope) {
   write_table_with_garbage();
-  commit_write({"TABLE.CREATE", "shop", "dropped"});
+  commit_write({"TABLE.CREATE", "shop", "dropped", "neighbor"});
   fill_table("shop", 2000, 'a');
   commit_write({"ROW.PUT", "shop", make_key(1000), kMarker});
-  commit_write({"ROW.PUT", "dropped", kMarker, ""});
+  wait_for_merges();
+  // The dropped table shares its pack with a live page. Otherwise garbage collection would delete that pack.
+  const auto connection = get_cluster().find_primary()->connect_client();
+  for (const CommandLine& command : std::vector<CommandLine>{{"MULTI"},
+                                                             {"ROW.PUT", "dropped", kMarker, ""},
+                                                             {"ROW.PUT", "neighbor", "key", std::string(4 * kKiB, 'n')},
+                                                             {"EXEC"}}) {
+    ASSERT_EQ(get_cluster().run_command(*connection, command).get_error_code(), "");
+  }
   wait_for_merges();
   commit_write({"ROW.DEL", "shop", make_key(1000)});
   commit_write({"TABLE.DROP", "dropped"});
