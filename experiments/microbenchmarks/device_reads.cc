@@ -36,6 +36,14 @@ struct Settings {
   bool has_random_keys = false;
 };
 
+void set_peak_rates(bench::Options& workload) {
+  workload.read_rate = 10'000;
+  workload.write_rate = 6250;
+  workload.scattered_write_percent = 50;
+  workload.append_percent = 55;
+  workload.recent_write_percent = 45;
+}
+
 // Holds the live pages, and counts the reads that a disk cache would issue for them.
 class CountingDisk final : public CacheSource, public RangeReader, public PageSink {
  public:
@@ -152,7 +160,10 @@ class FollowerModel {
 
   void write_rows(size_t row_count) {
     for (size_t count = 0; count < row_count; ++count) {
-      const history::Row row = dataset_.draw_row_write(random_, draw_merchant(), next_keys_).row;
+      const bool is_scattered = random_.draw_with_percent(workload_.scattered_write_percent);
+      const auto merchant =
+          is_scattered ? static_cast<uint32_t>(random_.draw_below(dataset_.get_merchant_count())) : draw_merchant();
+      const history::Row row = dataset_.draw_row_write(random_, merchant, next_keys_, is_scattered).row;
       const SharedBytes value = share_bytes(std::string(values_.generate_value(row.table)));
       memtable_->retain_segment(value);
       memtable_->add_row({OperationType::kPutRow, get_table_id(row.table), format_key(row.key), *value},
@@ -306,6 +317,7 @@ int main(int argc, char** argv) try {
   app.add_option("--cache-mib", settings.cache_mib, "The capacity of the cache, not the memory limit");
   app.add_option("--read-rate", workload.read_rate);
   app.add_option("--write-rate", workload.write_rate);
+  app.add_flag_callback("--peak", [&] { fstore::experiment::set_peak_rates(workload); }, "An eighth of the peak workload");
   app.add_option("--aging-seconds", settings.aging_seconds, "Writes before the follower starts");
   app.add_option("--seconds", settings.measured_seconds);
   app.add_option("--report-seconds", settings.report_seconds)->check(CLI::PositiveNumber);
