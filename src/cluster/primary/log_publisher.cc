@@ -134,6 +134,13 @@ void LogPublisher::handle_message(Subscriber& subscriber, const Probe& probe) {
   });
 }
 
+void LogPublisher::handle_message(Subscriber& subscriber, const PositionRequest& request) {
+  const std::optional<PositionReply> reply = verifier_ != nullptr ? verifier_->report_positions(request) : std::nullopt;
+  if (!reply) return handle_message(subscriber, Probe{request.send_time, /*is_urgent=*/true});
+  if (subscriber.is_streaming()) probe_time_ = get_current_time();
+  subscriber.send_message(*reply);
+}
+
 void LogPublisher::handle_message(Subscriber& subscriber, const SwitchoverRequest& /*request*/) {
   if (subscriber.is_streaming()) switchover_request_time_ = get_current_time();
 }

@@ -71,6 +71,7 @@ class LogPublisher {
   void handle_message(Subscriber& subscriber, const ChallengeRequest& request);
   void handle_message(Subscriber& subscriber, const StartStream& start);
   void handle_message(Subscriber& subscriber, const Probe& probe);
+  void handle_message(Subscriber& subscriber, const PositionRequest& request);
   void handle_message(Subscriber& subscriber, const SwitchoverRequest& request);
   void handle_message(Subscriber& sender, const SuccessorReport& report);
   template <typename CacheMessage>

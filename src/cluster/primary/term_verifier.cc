@@ -22,11 +22,21 @@ TermVerifier::TermVerifier(ErrorReporter& errors, LogAppender& appender, const L
 
 void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
   if (waiting_.size() == kMaxWaitingProbeCount) waiting_.clear();  // Newer probes prove more.
-  waiting_.push_back({{probe.send_time, writer_.get_committed_position(),
-                       appender_.find_visible_position().value_or(writer_.get_sent_position())},
-                      std::move(send_reply)});
+  waiting_.push_back({get_positions(probe.send_time), std::move(send_reply)});
   has_urgent_probe_ |= probe.is_urgent;
   probe_arrived_.notify_all();
+}
+
+std::optional<PositionReply> TermVerifier::report_positions(const PositionRequest& request) const {
+  const std::optional<uint64_t> nonce = appender_.find_generation_nonce();
+  if (!nonce) return std::nullopt;
+  const ProbeReply positions = get_positions(request.send_time);
+  return PositionReply{request.send_time, positions.committed_position, positions.sent_position, *nonce};
+}
+
+ProbeReply TermVerifier::get_positions(uint64_t send_time) const {
+  return {send_time, writer_.get_committed_position(),
+          appender_.find_visible_position().value_or(writer_.get_sent_position())};
 }
 
 Task<> TermVerifier::start_confirmations() {

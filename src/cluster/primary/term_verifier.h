@@ -18,6 +18,8 @@ class TermVerifier {
 
   // `send_reply` is dropped if the term cannot be verified.
   void answer_probe(const Probe& probe, ReplyCallback send_reply);
+  // Returns nothing unless writes commit on log nodes.
+  [[nodiscard]] std::optional<PositionReply> report_positions(const PositionRequest& request) const;
 
  private:
   struct WaitingProbe {
@@ -25,6 +27,7 @@ class TermVerifier {
     ReplyCallback send_reply;
   };
 
+  [[nodiscard]] ProbeReply get_positions(uint64_t send_time) const;
   Task<> start_confirmations();
   Task<> verify_term(std::vector<WaitingProbe> probes);
 

@@ -46,6 +46,15 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
   co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root->term);
 }
 
+Task<std::optional<uint64_t>> QuorumLog::confirm_generation(TimePoint deadline) {
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  const std::string location = replica_.store.get_location();
+  if (!root->has_open_generation(location)) co_return std::nullopt;
+  const quorum::GenerationMembers members = get_generation_members(*root, location);
+  if (!co_await quorum::confirm_generation_is_open(links_, members, deadline)) co_return std::nullopt;
+  co_return root->generation.nonce;
+}
+
 Task<Status> QuorumLog::check_takeover() {
   const std::string location = replica_.store.get_location();
   if (co_await check_recoverable(links_, replica_.roots.get_newest_root(), location)) co_return Status();

@@ -19,6 +19,7 @@ class QuorumLog final : public StoreLog {
   // It also seals the generation, and stores the batches that the store lacks. The root goes on naming the generation
   // until the appender replaces it.
   Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
+  Task<std::optional<uint64_t>> confirm_generation(TimePoint deadline) override;
   Task<Status> check_takeover() override;
   void note_started_term(Term term) override;
   std::unique_ptr<LogAppender> open_appender(const LogEnd& end, AppenderCallbacks callbacks) override;

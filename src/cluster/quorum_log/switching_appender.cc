@@ -153,6 +153,11 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
   co_return stored.map([&](const StoredRoot& current) { return current.root.term == next_slot_.term; });
 }
 
+std::optional<uint64_t> SwitchingAppender::find_generation_nonce() const {
+  if (!generation_appender_ || pause_time_) return std::nullopt;
+  return generation_appender_->get_members().id.nonce;
+}
+
 // A successor can recover a batch from one member, even if this node has not seen it commit.
 Task<std::optional<uint64_t>> SwitchingAppender::find_final_batch_count(uint64_t committed_count) {
   if (!store_appender_ || committed_count < switch_batch_count_) co_return std::nullopt;

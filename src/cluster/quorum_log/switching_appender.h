@@ -31,6 +31,7 @@ class SwitchingAppender final : public LogAppender {
   AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) override;
   std::optional<Task<bool>> replace_empty_batch() override;
   Task<Result<bool>> confirm_term() override;
+  [[nodiscard]] std::optional<uint64_t> find_generation_nonce() const override;
   Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override;
   [[nodiscard]] std::optional<Position> find_visible_position() const override;
   [[nodiscard]] std::optional<TimePoint> find_stall_time() const override;

@@ -32,12 +32,12 @@ Task<> FreshnessSchedule::send_probes(absl::AnyInvocable<void(const Probe&)> sen
   for (TimePoint time = kDistantPast;;) {
     const bool is_urgent = co_await wait_until_due(time);
     time = get_current_time();
-    send_probe({static_cast<uint64_t>(time.time_since_epoch().count()), is_urgent});
+    send_probe({to_probe_time(time), is_urgent});
   }
 }
 
 Freshness get_freshness(const ProbeReply& reply) {
-  const TimePoint time{Duration(reply.send_time)};
+  const TimePoint time = from_probe_time(reply.send_time);
   return {{time, reply.committed_position}, {time, reply.sent_position}};
 }
 

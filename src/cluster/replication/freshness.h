@@ -51,6 +51,10 @@ class FreshnessSchedule {
   Signal requested_;
 };
 
+// Convert Probe::send_time.
+inline uint64_t to_probe_time(TimePoint time) { return static_cast<uint64_t>(time.time_since_epoch().count()); }
+inline TimePoint from_probe_time(uint64_t send_time) { return TimePoint(Duration(send_time)); }
+
 // `reply` answers a probe of this node.
 Freshness get_freshness(const ProbeReply& reply);
 

@@ -87,6 +87,8 @@ class LogAppender {
   virtual std::optional<Task<bool>> replace_empty_batch() { return std::nullopt; }
   // Returns true if, at some time after the call, no successor could have committed anything.
   virtual Task<Result<bool>> confirm_term() = 0;
+  // The nonce of the generation on which batches commit, unless they commit in the store or it is being replaced.
+  [[nodiscard]] virtual std::optional<uint64_t> find_generation_nonce() const { return std::nullopt; }
   // After the term has ended. Returns the number of its batches that are part of the log, and lets their commits
   // finish. The first `committed_count` are known to be. It does not resume while the number is unknown, and returns
   // nothing if it cannot be found.
@@ -117,6 +119,8 @@ class Log {
   virtual void note_started_term(Term term) = 0;
   // The verified primary of the term of `slot` has stored all earlier slots.
   virtual void note_stored_slot(LogSlot slot) = 0;
+  // Returns the nonce of the generation in the newest known root, if two members report it open after this call.
+  virtual Task<std::optional<uint64_t>> confirm_generation(TimePoint /*deadline*/) { co_return std::nullopt; }
 
   // Fails if seal_earlier_terms() would have to wait for other processes than the store. It changes nothing.
   virtual Task<Status> check_takeover() = 0;

@@ -95,6 +95,9 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   // Before the verification, probes only keep the stream open.
   stream.prober.spawn(replica_.freshness.send_probes([&stream](const Probe& probe) {
     if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
+    if (probe.is_urgent && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
+      return stream.channel.send_message(encode_message(PositionRequest{probe.send_time}));
+    }
     stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
   }));
   while (!stream.is_foreign) {
@@ -128,6 +131,10 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
   stream.membership->attach_coordinator([&channel = stream.channel](SharedBytes bytes) {
     if (channel.get_unsent_bytes() < kMaxUnsentBytes) channel.send_message(std::move(bytes));
   });
+  if (stream.primary.accepts_message(PositionRequest::kType)) {
+    stream.parallel_prover.emplace(log_, replica_.freshness,
+                                   [this, &stream](const ProbeReply& reply) { handle_message(stream, reply); });
+  }
   // A read that is waiting must not depend on a probe whose reply was ignored.
   replica_.freshness.request_proof(get_current_time());
 }
@@ -204,6 +211,10 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   if (snapshot && snapshot->point.next_slot.term < stream.term && snapshot->point.position > reply.sent_position)
     return;
   replica_.engine.certify_freshness(get_freshness(reply));
+}
+
+void LogSubscriber::handle_message(Stream& stream, const PositionReply& reply) {
+  if (stream.parallel_prover) stream.parallel_prover->handle_reply(reply);
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "cluster/replication/log.h"
+#include "cluster/replication/parallel_prover.h"
 #include "cluster/replication/primary_verifier.h"
 #include "cluster/replication/subscriber_info.h"
 #include "runtime/net/transport.h"
@@ -54,6 +55,7 @@ class LogSubscriber {
     size_t pending_bytes = 0;
     std::optional<Promise<ChallengeResponse>> challenge_response;
     std::unique_ptr<CoordinatorClient, DetachCoordinator> membership;  // Set once it is verified.
+    std::optional<ParallelProver> parallel_prover;  // Set once it is verified, if the primary supports it.
     TaskGroup verification;
     TaskGroup prober;
   };
@@ -66,6 +68,7 @@ class LogSubscriber {
   Task<Status> apply_pending_segments(Stream& stream);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
+  static void handle_message(Stream& stream, const PositionReply& reply);
   void handle_message(Stream& stream, const WritesSuspended& suspension);
   void handle_message(Stream& stream, const SuccessorReport& report);
   static void handle_message(Stream& stream, const ChallengeReply& reply);

@@ -16,6 +16,8 @@ enum class MessageType : uint8_t {
   kStartStream = 24,
   kSwitchoverRequest = 25,
   kWritesSuspended = 26,
+  kPositionRequest = 27,
+  kPositionReply = 28,
   kSuccessorReport = 31,
   kTailRequest = 32,
   kTailReply = 33,

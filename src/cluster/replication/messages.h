@@ -123,6 +123,28 @@ struct ProbeReply {
   }
 };
 
+// Replaces an urgent Probe of a follower that asks the log nodes itself. A primary that does not commit on log nodes
+// answers with a ProbeReply.
+struct PositionRequest {
+  static constexpr MessageType kType = MessageType::kPositionRequest;
+  uint64_t send_time = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.send_time); }
+};
+
+// It is sent at once, and proves nothing until the members have confirmed the generation.
+struct PositionReply {
+  static constexpr MessageType kType = MessageType::kPositionReply;
+  uint64_t send_time = 0;
+  Position committed_position = 0;
+  Position sent_position = 0;
+  uint64_t generation_nonce = 0;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.send_time, self.committed_position, self.sent_position, self.generation_nonce);
+  }
+};
+
 // A candidate asks the primary to suspend its writes. It is repeated until that has happened.
 struct SwitchoverRequest {
   static constexpr MessageType kType = MessageType::kSwitchoverRequest;
@@ -148,9 +170,9 @@ struct SuccessorReport {
 };
 
 // By sender.
-using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, SuccessorReport,
-                                    Announcement, DownloadRequest, DownloadReport>;
-using PrimaryMessages =
-    MessageSet<Heartbeat, ProbeReply, ChallengeReply, WritesSuspended, SuccessorReport, MemberList, DownloadReply>;
+using FollowerMessages = MessageSet<Probe, PositionRequest, Hello, ChallengeRequest, StartStream, SwitchoverRequest,
+                                    SuccessorReport, Announcement, DownloadRequest, DownloadReport>;
+using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, PositionReply, ChallengeReply, WritesSuspended,
+                                   SuccessorReport, MemberList, DownloadReply>;
 
 }  // namespace fstore

@@ -20,12 +20,15 @@ void add_pending_bound(std::deque<PositionBound>& pending, const PositionBound& 
   pending.push_back(bound);
 }
 
-void attach_reached_bounds(std::deque<PositionBound>& pending, Position position, PositionBound& attached) {
+// Returns true if `attached` has changed.
+bool attach_reached_bounds(std::deque<PositionBound>& pending, Position position, PositionBound& attached) {
+  const TimePoint previous_time = attached.time;
   std::erase_if(pending, [&](const PositionBound& bound) {
     if (bound.position > position) return bound.time <= attached.time;
     if (bound.time > attached.time) attached = bound;
     return true;
   });
+  return attached.time != previous_time;
 }
 
 enum class Order : uint8_t { kApplied, kNext, kAhead, kDiverged };
@@ -239,16 +242,19 @@ void Engine::start_memtable(Snapshot& snapshot) {
 }
 
 std::shared_ptr<const Snapshot> Engine::publish_snapshot(std::shared_ptr<Snapshot> snapshot) {
-  attach_reached_bounds(pending_acknowledged_, snapshot->point.position, snapshot->freshness.acknowledged);
-  attach_reached_bounds(pending_servable_, snapshot->point.position, snapshot->freshness.servable);
+  auto& [acknowledged, servable] = snapshot->freshness;
+  bool is_fresher = attach_reached_bounds(pending_acknowledged_, snapshot->point.position, acknowledged);
+  is_fresher |= attach_reached_bounds(pending_servable_, snapshot->point.position, servable);
   // Stored first, so that get_snapshot() is never behind what a reader has seen.
   newest_ = snapshot.get();
-  if (snapshot->freshness.servable.time != kDistantPast) readable_ = snapshot.get();
+  if (servable.time != kDistantPast) readable_ = snapshot.get();
+  if (is_fresher) has_unsignaled_freshness_ = true;
   return std::exchange(current_, std::move(snapshot));
 }
 
 void Engine::finish_publication(std::shared_ptr<const Snapshot> previous) {
   reclaimer_.retire(std::move(previous));
+  if (has_unsignaled_freshness_.exchange(false)) freshness_changed_.notify_all();
   published_.notify_all();
 }
 

@@ -31,6 +31,8 @@ class Engine {
   Signal& get_publication_signal() { return published_; }
   // Notified only after those that have another checkpoint or a new cut, which are far rarer.
   Signal& get_checkpoint_signal() { return checkpoint_changed_; }
+  // Notified only after those that have a newer bound of freshness.
+  Signal& get_freshness_signal() { return freshness_changed_; }
 
   // For the node's own components. Null before the first restart_from_checkpoint().
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const;
@@ -98,6 +100,8 @@ class Engine {
 
   Signal published_;
   Signal checkpoint_changed_;
+  Signal freshness_changed_;
+  std::atomic<bool> has_unsignaled_freshness_ = false;
   std::atomic<Position> stored_position_ = 0;
   AdoptionStatistics statistics_;
   ExpiryStatistics expiry_statistics_;

@@ -129,9 +129,12 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
                                                                 std::optional<TimePoint>& start_time) {
   const ReadRequest& request = read.get_request();
   Signal& publication = service_.engine.get_publication_signal();
+  Signal& freshness = service_.engine.get_freshness_signal();
   read.release_snapshot();
   while (true) {
-    const uint64_t generation = publication.get_generation();
+    const uint64_t publication_generation = publication.get_generation();
+    const uint64_t freshness_generation = freshness.get_generation();
+    bool needs_proof = false;
     TimePoint wakeup_time;
     {
       const ReadSection section(service_.reader);
@@ -142,8 +145,8 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
         read.continue_execution(*snapshot);
         co_return std::nullopt;
       }
-      if (*refusal == Refusal::kStale)
-        service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
+      needs_proof = *refusal == Refusal::kStale;
+      if (needs_proof) service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
       TimePoint deadline = now;
       if (is_refusal_transient(*refusal)) {
         FailedWait& failed_wait = failed_waits_[static_cast<size_t>(*refusal)];
@@ -156,7 +159,9 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
       is_wait_long_ = now >= *start_time + kDefaultWaitTimeout;
     }
     if (is_wait_long_) on_long_wait_();
-    co_await publication.wait_for_change(generation, wakeup_time);
+    // With log nodes, most publications only apply a batch.
+    co_await (needs_proof ? freshness : publication)
+        .wait_for_change(needs_proof ? freshness_generation : publication_generation, wakeup_time);
     wait_end_time_ = service_.executor.get_time();
   }
 }
