@@ -95,7 +95,9 @@ def describe_requests(report: Metrics) -> Metrics:
         "writes_per_s": writes["answered_per_second"],
         "failed_writes": writes["failed"],
     }
-    for prefix, field in {"write": "writes", "latest": "latest_reads", "first_read": "first_reads"}.items():
+    fields = {"write": "writes", "latest": "latest_reads", "first_read": "first_reads"}
+    fields |= {"cached_latest": "cached_latest_reads", "cached_first_read": "cached_first_reads"}
+    for prefix, field in fields.items():
         if report.get(field, {}).get("count"):
             metrics |= {f"{prefix}_{name}": report[field][name] for name in ("p50_ms", "p99_ms", "outcomes")}
     primary, follower = (node["info"] for node in report["nodes"][:2])

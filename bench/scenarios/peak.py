@@ -64,6 +64,7 @@ PEAK = Scenario(
     [
         *("reads_per_s", "p99_ms", "worst_second_p99_ms", "failed_reads", "latest_p50_ms", "latest_p99_ms"),
         *("first_read_p50_ms", "first_read_p99_ms", "writes_per_s", "write_p50_ms", "write_p99_ms", "failed_writes"),
+        *("cached_latest_p50_ms", "cached_first_read_p50_ms", "device_reads_per_read"),
         *("send_delay_p99_ms", "steal_percent", "slow_second_causes"),
     ],
     {

@@ -103,7 +103,7 @@ void Statistics::add_event(const history::Event& event) {
     if (read->traffic == Traffic::kVerification || read->traffic == Traffic::kLoad) return;
     get_bucket(read->receive_time)
         .reads.push_back({read->intended_time, read->receive_time, read->position, read->node, read->outcome,
-                          read->traffic, read->is_latest});
+                          read->traffic, read->is_latest, hot_rows_.record_read(*read)});
     if (!is_shop_read(read->traffic)) return;
     if (is_measured(read->intended_time)) send_delay_.record_duration(read->send_time - read->intended_time);
     detect_adoption(*read);
@@ -189,6 +189,10 @@ void Statistics::count_read(const ReadSample& read) {
 
   reads_[Traffic::kShop].record_request(read.outcome, elapsed, timeout);
   if (read.is_latest) latest_reads_.record_request(read.outcome, elapsed, timeout);
+  if (read.is_cached && read.is_latest) cached_latest_reads_.record_request(read.outcome, elapsed, timeout);
+  if (read.is_cached && read.traffic == Traffic::kNewConnection) {
+    cached_first_reads_.record_request(read.outcome, elapsed, timeout);
+  }
   node.reads.record_request(read.outcome, elapsed, timeout);
   while (node.adoption_times.size() > 1 && node.adoption_times.front() < read.receive_time - 2 * timeout) {
     node.adoption_times.pop_front();
@@ -305,6 +309,8 @@ json::object Statistics::finish_report() {
           {"reads", describe_requests(reads_[Traffic::kShop], seconds)},
           {"worst_second_p99_ms", convert_to_ms(worst_second_p99_)},
           {"latest_reads", describe_requests(latest_reads_, seconds)},
+          {"cached_latest_reads", describe_requests(cached_latest_reads_, seconds)},
+          {"cached_first_reads", describe_requests(cached_first_reads_, seconds)},
           {"first_reads", describe_requests(reads_[Traffic::kNewConnection], seconds)},
           {"reads_near_adoption", describe_histogram(adoption_latency_)},
           {"reads_between_adoptions", describe_histogram(control_latency_)},

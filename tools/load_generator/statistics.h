@@ -8,6 +8,7 @@
 
 #include "tools/load_generator/context.h"
 #include "tools/load_generator/histogram.h"
+#include "tools/load_generator/hot_row_detector.h"
 #include "tools/load_generator/monitor.h"
 
 namespace fstore::bench {
@@ -47,6 +48,7 @@ class Statistics {
     history::Outcome outcome = history::Outcome::kOk;
     history::Traffic traffic = history::Traffic::kShop;
     bool is_latest = false;
+    bool is_cached = false;
   };
 
   struct Bucket {
@@ -100,6 +102,9 @@ class Statistics {
   std::map<history::Traffic, RequestStatistics> reads_;
   std::map<history::Traffic, RequestStatistics> writes_;
   RequestStatistics latest_reads_;
+  RequestStatistics cached_latest_reads_;
+  RequestStatistics cached_first_reads_;
+  HotRowDetector hot_rows_;
   RequestStatistics schema_changes_;
   RequestStatistics current_reads_;
   RequestStatistics current_writes_;

@@ -192,6 +192,62 @@ TEST_F(QuorumLogTest, DeposedPrimaryCommitsAndProvesNothing) {
   EXPECT_THAT(run_read(0, {"ROW.GET", "t", "key", "LATEST", "WAIT", "5000"}), HasSubstr("new"));
 }
 
+TEST_F(QuorumLogTest, FollowerProvesFreshnessInOneRoundTrip) {
+  put_row("key", "value");
+  get_cluster().get_network().set_delay_range(1ms, 1ms);
+  run_for(2s);
+  std::vector<Duration> durations;
+  for (size_t count = 0; count < 10; ++count) {
+    durations.push_back(time_command(2, {"ROW.GET", "t", "key", "LATEST"}));
+    run_for(20ms);
+  }
+  const Duration client_duration = time_command(2, {"PING"});
+  EXPECT_EQ(durations.front() - client_duration, 4ms) << "the first probe tests the members";
+  EXPECT_EQ(durations.back() - client_duration, 2ms);
+}
+
+TEST_F(QuorumLogTest, FollowerThatCannotReachTheMembersGetsProofsFromThePrimary) {
+  const auto time_reads = [&] {
+    std::vector<Duration> durations;
+    for (size_t count = 0; count < 150; ++count) {
+      const std::string value = std::to_string(count);
+      put_row("key", value);
+      const TimePoint start_time = get_time();
+      EXPECT_THAT(run_read(2, {"ROW.GET", "t", "key", "LATEST"}), HasSubstr(value));
+      durations.push_back(get_time() - start_time);
+      run_for(20ms);
+    }
+    std::ranges::sort(durations, std::greater());
+    return durations;
+  };
+  time_reads();
+  for (const SimulatedLogNode& node : get_cluster().get_log_nodes()) {
+    get_cluster().get_network().block_link(get_node(2).get_address(), node.address);
+  }
+  const std::vector<Duration> durations = time_reads();
+  EXPECT_LT(durations[0], 15ms);
+  EXPECT_LT(durations[1], 5ms);
+}
+
+TEST_F(QuorumLogTest, PositionsOfADeposedPrimaryProveNothingToItsFollower) {
+  put_row("key", "old");
+  for (const size_t index : {0, 2}) {
+    get_store(index).add_fault_rule({});
+    get_cluster().get_network().block_link(get_node(index).get_address(), get_node(1).get_address());
+    get_cluster().get_network().block_link(get_node(1).get_address(), get_node(index).get_address());
+  }
+  // The primary cannot learn of the takeover, while its follower still reaches the members.
+  for (const SimulatedLogNode& node : get_cluster().get_log_nodes()) {
+    get_cluster().get_network().block_link(node.address, get_node(0).get_address());
+  }
+  while (!get_node(1).is_primary()) {
+    run_read(2, {"ROW.GET", "t", "key", "LATEST", "WAIT", "20"});
+    run_for(20ms);
+  }
+  ASSERT_EQ(run_command(1, {"ROW.PUT", "t", "key", "new"}).get_error_code(), "");
+  for (size_t count = 0; count < 3; ++count) EXPECT_EQ(run_read(2, {"ROW.GET", "t", "key", "LATEST"}), "STALE");
+}
+
 TEST_F(QuorumLogTest, ConflictNeedsAProofOfTheTermButNoBatch) {
   put_row("key", "old");
   wait_for_checkpoint();
