@@ -87,6 +87,11 @@ bool ReadSession::try_start_execution(PendingRead& read, TimePoint now) {
 Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owner) {
   const ReadRequest& request = read.get_request();
   is_wait_shortened_ = are_all_waits_shortened_;
+  std::optional<TimePoint> wait_start_time;
+  if (read.is_prefetching() && needs_proof(request)) {
+    if (std::optional<ReadOutcome> failure = co_await wait_for_snapshot(read, wait_start_time))
+      co_return std::move(*failure);
+  }
   TimePoint fetch_start_time = get_fetch_start_time(read);
   if (read.is_prefetching()) {
     const WaitTimer timer(service_.executor, read.get_waits().pages);
@@ -94,13 +99,10 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     co_await read.finish_prefetch();
   }
   if (read.is_shed()) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
-  std::optional<TimePoint> wait_start_time;
   for (bool is_repeated = false;; is_repeated = true) {
     std::optional<ReadOutcome> failure;
     if (!try_start_execution(read, service_.executor.get_time())) {
-      const WaitTimer timer(service_.executor, read.get_waits().freshness);
       failure = co_await wait_for_snapshot(read, wait_start_time);
-      is_wait_long_ = false;
       fetch_start_time = get_fetch_start_time(read);
     }
     if (!failure) failure = co_await finish_execution(read, owner, fetch_start_time);
@@ -124,17 +126,25 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
   }
 }
 
-// Starts the execution on a snapshot that satisfies the read. WAIT counts from `start_time`, which the first wait sets.
+bool ReadSession::needs_proof(const ReadRequest& request) const {
+  const ReadSection section(service_.reader);
+  return check_snapshot(request, select_snapshot(), request.arrival_time) == Refusal::kStale;
+}
+
+// Starts the execution on a snapshot that satisfies the read, unless a prefetch is still running. WAIT counts from
+// `start_time`, which the first wait sets.
 Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& read,
                                                                 std::optional<TimePoint>& start_time) {
   const ReadRequest& request = read.get_request();
   Signal& publication = service_.engine.get_publication_signal();
   Signal& freshness = service_.engine.get_freshness_signal();
-  read.release_snapshot();
+  const WaitTimer timer(service_.executor, read.get_waits().freshness);
+  const absl::Cleanup end_long_wait = [this] { is_wait_long_ = false; };
+  if (!read.is_prefetching()) read.release_snapshot();
   while (true) {
     const uint64_t publication_generation = publication.get_generation();
     const uint64_t freshness_generation = freshness.get_generation();
-    bool needs_proof = false;
+    bool is_stale = false;
     TimePoint wakeup_time;
     {
       const ReadSection section(service_.reader);
@@ -142,11 +152,11 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
       const TimePoint now = service_.executor.get_time();
       const std::optional<Refusal> refusal = check_snapshot(request, snapshot, now);
       if (!refusal) {
-        read.continue_execution(*snapshot);
+        if (!read.is_prefetching()) read.continue_execution(*snapshot);
         co_return std::nullopt;
       }
-      needs_proof = *refusal == Refusal::kStale;
-      if (needs_proof) service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
+      is_stale = *refusal == Refusal::kStale;
+      if (is_stale) service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
       TimePoint deadline = now;
       if (is_refusal_transient(*refusal)) {
         FailedWait& failed_wait = failed_waits_[static_cast<size_t>(*refusal)];
@@ -160,8 +170,8 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
     }
     if (is_wait_long_) on_long_wait_();
     // With log nodes, most publications only apply a batch.
-    co_await (needs_proof ? freshness : publication)
-        .wait_for_change(needs_proof ? freshness_generation : publication_generation, wakeup_time);
+    co_await (is_stale ? freshness : publication)
+        .wait_for_change(is_stale ? freshness_generation : publication_generation, wakeup_time);
     wait_end_time_ = service_.executor.get_time();
   }
 }

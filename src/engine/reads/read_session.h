@@ -26,6 +26,8 @@ class ReadSession {
   }
   // The same, but null unless it satisfies `request`. `now` is a recent clock reading.
   [[nodiscard]] const Snapshot* find_snapshot(const ReadRequest& request, TimePoint now) const;
+  // True if the read lacks only a proof of freshness. It may miss that MAXSTALE has expired since it arrived.
+  [[nodiscard]] bool needs_proof(const ReadRequest& request) const;
   // Counts the read as served by `snapshot`, from find_snapshot(), unless its result has become too old.
   [[nodiscard]] bool try_serve_result(const ReadRequest& request, const Snapshot& snapshot);
   // Serves `read` if it needs no wait, no page fetch and at most one more slice.

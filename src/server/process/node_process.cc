@@ -109,6 +109,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   control_loop_.post([this, poll_time = options.server.busy_poll_time, can_lead = options.node.is_promotable()] {
     if (can_lead && poll_time > 0s) control_tasks_.spawn(poll_while_primary(kControlPollFactor * poll_time));
   });
+  // Reads wait for its proofs, so it must not wait for the end of another thread's time slice.
+  control_loop_.post([] { set_current_thread_slice(kReaderSliceDuration); });
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");

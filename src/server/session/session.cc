@@ -481,7 +481,7 @@ void Session::prefetch_reads(Turn& turn) {
   if (const DeferredRequest& first = deferred.front();
       first.request.is_valid_get() && first.request.read.options.is_latest &&
       first.request.read.arrival_time > reader.get_session().get_proof_time() && first.read &&
-      !first.read->pending.has_missing_pages()) {
+      !first.read->pending.has_missing_pages() && !first.read->pending.is_prefetching()) {
     return;
   }
   RequestBatch& batch = worker_.batch;

@@ -88,6 +88,11 @@ bool SessionReader::try_read(const Request& request, DeferredRequest::Read& read
 void SessionReader::start_read(DeferredRequest& deferred, const FirstLookup& lookup, RequestContext context) {
   deferred.is_examined = true;
   if (deferred.read) return;
+  // Its page is then fetched while the proof is in progress.
+  const ReadRequest& request = deferred.request.read;
+  if (request.type == ReadRequest::Type::kGet && session_.needs_proof(request) && can_prefetch()) {
+    return start_prefetch(deferred, lookup, std::move(context));
+  }
   deferred.read.emplace(worker_.reads, deferred.request.read, std::move(context), protocol_);
   if (lookup.snapshot != nullptr) deferred.read->pending.start_execution(lookup);
 }

@@ -63,5 +63,29 @@ TEST_F(BlockedReadTest, DelaysNeitherOtherClientsNorDropNorAdoption) {
   EXPECT_EQ(format_result(response), response.get_position() < drop_position ? R"("old")" : "NOTABLE");
 }
 
+TEST_F(BlockedReadTest, GetIsRefusedAtItsWaitTimeoutWhileItsPageIsBeingFetched) {
+  get_cluster().isolate_node(1);
+  get_store(1).add_fault_rule({});
+  const TimePoint start_time = get_time();
+  EXPECT_EQ(run_read(1, {"ROW.GET", "t", "k", "LATEST", "WAIT", "50"}), "STALE");
+  EXPECT_LT(get_time() - start_time, 60ms);
+}
+
+using FreshReadTest = ClusterFixture;
+
+TEST_F(FreshReadTest, GetFetchesItsPageWhileItWaitsForAProof) {
+  options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+  start_cluster();
+  put_row("k", "value");
+  wait_for_checkpoint();
+  restart_node(1);
+  get_store(0).set_latency(40ms);
+  get_store(1).set_latency(100ms);
+  const TimePoint start_time = get_time();
+  EXPECT_EQ(run_read(1, {"ROW.GET", "t", "k", "LATEST"}), R"("value")");
+  EXPECT_GE(get_time() - start_time, 100ms);
+  EXPECT_LT(get_time() - start_time, 200ms) << "the proof and the fetch each take at least 100 ms";
+}
+
 }  // namespace
 }  // namespace fstore::simulation
