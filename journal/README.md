@@ -127,6 +127,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Metrics, probes and the log without a cost to readers](monitoring.md)
 - [Health](health.md)
 - [Attributing slow seconds](flight-recorder.md)
+- [What limits a follower at the peak](peak-workload.md)
 - [Configuration and packaging](installation.md)
 - [Access control](access-control.md)
 - [TLS](tls.md)
@@ -151,6 +152,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [The fleet benchmark](fleet-benchmark.md)
 - [Serving 4 TB from eight followers](large-database.md)
 - [Soak runs](soak.md)
+- [Proofs of freshness in one round trip](parallel-proofs.md)
 - [Log nodes against a faster bucket and the peers](quorum-log-figures.md)
 - [Performance of versions 0.1.0 and 0.2.0](performance-0.2.0.md)
 - [Final measurements](final-measurements.md)

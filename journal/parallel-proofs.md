@@ -32,3 +32,20 @@ On an idle 32-core machine over loopback, with two followers at 40,000 reads/s e
 
 I had expected a third less latency. Over loopback the gain is within the effect of steal time: a hop there costs less than the follower's own threads wait for a CPU. What it does
 is move a tenth of a core from the primary's control thread, which limits the write rate, to the followers. The round trip that it saves matters between zones.
+
+## The fetch beside the proof
+
+A get that needed a proof dropped the result of its first lookup, waited, and only then read its page from the disk. It now starts a prefetch, like a request that is queued behind another, and keeps the
+result if the overlay shows no change of its row. It waits for the proof first, so that `WAIT` still bounds a refusal when the page cannot be read.
+
+The control thread also asks for the readers' short time slice, since it could not preempt a background thread. That was expected to remove much of its run delay, which only fell from 0.34 to 0.31 s per second.
+
+Both changes and a newly recorded profile for the compiler were measured together, with the same workload, in alternating runs. The runs before had more steal time (0.9 and 0.6% against 0.1 and 0.2%),
+which by the table above explains much of the difference. The gap between all `LATEST` reads and the cached ones is the prefetch's own effect.
+
+| ms | Before | After |
+| --- | --- | --- |
+| Median of `LATEST` reads; of the cached ones | 0.95, 0.97; 0.76, 0.75 | 0.73, 0.80; 0.65, 0.68 |
+| Median of first reads; of the cached ones | 1.50, 1.52; 1.26, 1.26 | 1.23, 1.29; 1.14, 1.20 |
+| p99 of `LATEST` reads; of all reads | 4.2, 3.7; 2.9, 2.6 | 3.2, 3.0; 2.1, 2.3 |
+| Cores of a follower's readers | 2.61, 2.62 | 2.45, 2.64 |
