@@ -317,7 +317,8 @@ int main(int argc, char** argv) try {
   app.add_option("--cache-mib", settings.cache_mib, "The capacity of the cache, not the memory limit");
   app.add_option("--read-rate", workload.read_rate);
   app.add_option("--write-rate", workload.write_rate);
-  app.add_flag_callback("--peak", [&] { fstore::experiment::set_peak_rates(workload); }, "An eighth of the peak workload");
+  app.add_flag_callback(
+      "--peak", [&] { fstore::experiment::set_peak_rates(workload); }, "An eighth of the peak workload");
   app.add_option("--aging-seconds", settings.aging_seconds, "Writes before the follower starts");
   app.add_option("--seconds", settings.measured_seconds);
   app.add_option("--report-seconds", settings.report_seconds)->check(CLI::PositiveNumber);
