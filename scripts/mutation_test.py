@@ -195,8 +195,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "log-end-at-start": [
         Edit(
             "engine/core/engine.cc",
-            "freshness.servable.time != kDistantPast",
-            "freshness.acknowledged.time != kDistantPast",
+            "servable.time != kDistantPast",
+            "acknowledged.time != kDistantPast",
         )
     ],
     "barrier-covers-in-flight": [
