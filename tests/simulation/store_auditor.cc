@@ -193,8 +193,9 @@ void StoreAuditor::commit_record(const LogRecord& record, const SegmentHeader& h
     verdict_.report_violation("log-time", "{} is {} ms ahead", key, to_milliseconds(log_time - get_time()));
   }
   commit_times_[model_.get_position()] = get_time();
-  send_times_ms_[model_.get_position()] =
-      header.time_ms != 0 ? header.time_ms : bucket_.get_executor().get_wall_time_ms();
+  // A wall clock that is ahead does not prolong a lease.
+  const uint64_t now_ms = bucket_.get_executor().get_wall_time_ms();
+  send_times_ms_[model_.get_position()] = header.time_ms != 0 ? std::min(header.time_ms, now_ms) : now_ms;
 }
 
 void StoreAuditor::observe_generation(const LogGeneration& previous) {
