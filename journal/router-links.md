@@ -116,3 +116,31 @@ Keeping pipelines on their node first raised the p99 under overload from 3.8 to 
 
 The same change removed other special cases. Snapshots use the forwarder of other reads. A link's sessions accept slightly larger requests, so no read needs a separate barrier. Hedges, stalls and refusals choose
 their node by one rule. Each stream has a timer instead of two lists that were scanned.
+
+That removed 380 lines, and the fixes of the same day and the new commands added about 250. `src/router` has about 6,550 lines, against 5,988 in 0.4.0. Checking the commands of a transaction in the router would
+remove another 110, but a denied command would then fail only at `EXEC`, so it was not done. The change also dropped the pool of requests and the reply that was sent from the receive buffer.
+Their cost was not measured by itself; with pipelines of 16 the router still had 1.2 to 1.4 times HAProxy's rate.
+
+## On an idle machine
+
+The [manual](../docs/performance.md#the-router) has the figures. With cached rows at 87,000 reads/s and 15,000 writes/s, one run of 15 s each:
+
+| Variant | p99, ms | Note |
+| --- | --- | --- |
+| Direct | 1.13 | |
+| Router | 3.44 | The host's CPUs were contended. A later run, with a step in the load, had 1.88. |
+| Without hedging | 2.09 | |
+| Only reads go through the router | 1.66 | |
+| With `--busy-poll 200us` | 1.68 | |
+
+The four router threads were 85 to 96% busy, because a turn of the loop rarely has two requests for one link. We suspected that links overload single readers. Two of four readers were indeed over 90% busy and the others
+30%, but that includes polling, and direct connections were uneven too. Moving links between readers was therefore not built.
+
+With half of the fleet lost, the p99 was about 100 ms. The primary served a tenth of the reads, probably from the store. Skipping a primary whose weight had fallen was tried in virtual time and dropped:
+with a primary that takes 100 ms, the p99 rose from 215 ms to 3.6 s, so the excess was no longer refused. We did not find out why. A first version of the scenario gave the primary memory for all rows and each follower one CPU. The primary then absorbed most of the lost capacity,
+and the p99 was 15 to 83 ms before and after the loss.
+
+## Fuzzing and mutations
+
+The fuzzer of the frames found nothing in 1.7 million runs. Of 36 mutations, 33 failed a test. The one that lets a snapshot's stream be reused fails one since snapshots share the forwarder, one did not compile and is corrected, and the one that
+ignores a refused `LINK` crashes the test program instead of failing an assertion.

@@ -38,6 +38,12 @@ void add_followers(Reply entries, NodeReport& report) {
   }
 }
 
+void remove_members(Reply ids, NodeReport& report) {
+  for (const client::ReplyValue& id : ids) {
+    std::erase_if(report.members, [&](const auto& member) { return member.id == static_cast<NodeId>(id.integer); });
+  }
+}
+
 }  // namespace
 
 Result<NodeReport> parse_node_report(std::string_view reply) {
@@ -68,10 +74,7 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
     if (name == "primary_address") primary_address = text;
     if (name == "followers") add_followers(value.subspan(1), report);
-    if (name != "cache_only_ids") continue;  // It follows `followers`. Those nodes serve no clients.
-    for (const client::ReplyValue& id : value.subspan(1)) {
-      std::erase_if(report.members, [&](const auto& member) { return member.id == static_cast<NodeId>(id.integer); });
-    }
+    if (name == "cache_only_ids") remove_members(value.subspan(1), report);  // It follows `followers`.
   }
   if (report.node_id == 0) return make_error(ErrorCode::kUnsupported, "TOPOLOGY got the reply {}", quote_text(reply));
   // A deposed primary can have read its successor's term before it steps down.
