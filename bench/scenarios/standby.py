@@ -90,7 +90,7 @@ def measure_standby(system: System) -> Phases:
         metrics_port = standby.reserve_ports()
         copier = start_copier(fstore, standby, metrics_port)
         lags_s = []
-        promotions = []
+        promotions: list[tuple[float, Metrics, int]] = []
 
         def handle_second(second: int) -> bool:
             if not promotions:
@@ -110,7 +110,7 @@ def measure_standby(system: System) -> Phases:
         loss_time, metrics, first_lost_index = promotions[0]
         lost_times = probes.result()[first_lost_index:]
         metrics["lost_s"] = loss_time - min([loss_time, *lost_times])
-        metrics["max_lag_s"] = max(lags_s)
+        metrics |= {"max_lag_s": max(lags_s), "lag_s_by_second": lags_s}
         yield "loss", describe_requests(report) | describe_checks(report) | metrics
 
 

@@ -86,9 +86,9 @@ Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root ro
     });
   }));
   if (!changes.has_full_catalog) {
-    manifests.erase(manifests.begin(), manifests.begin() + std::ptrdiff_t(shard_count));
+    manifests.erase(manifests.begin(), manifests.begin() + static_cast<std::ptrdiff_t>(shard_count));
   } else if (catalog_id > 0) {
-    manifests.erase(manifests.begin() + std::ptrdiff_t(shard_count));  // The shards include its changes.
+    manifests.erase(manifests.begin() + static_cast<std::ptrdiff_t>(shard_count));  // The shards include its changes.
   }
   changes.root = std::move(root);
   co_return changes;

@@ -50,10 +50,9 @@ class StandbyCopier {
   // Only this step holds a lease, which expires if the copier is killed or paused.
   Status resynchronize() {
     std::unique_ptr<PinnedDatabase> pinned;
-    const Status lease_status =
-        ping_primary(source_)
-            .and_then([&] { return PinnedDatabase::open(source_, {}, options_.lease_duration); })
-            .map([&](std::unique_ptr<PinnedDatabase> database) { pinned = std::move(database); });
+    Status lease_status = ping_primary(source_)
+                              .and_then([&] { return PinnedDatabase::open(source_, {}, options_.lease_duration); })
+                              .map([&](std::unique_ptr<PinnedDatabase> database) { pinned = std::move(database); });
     if (!lease_status) {
       const Error& error = lease_status.error();
       if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kStoreFull) return lease_status;
