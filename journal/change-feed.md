@@ -61,6 +61,7 @@ All figures are from four CPUs of a busy machine, with the profile `s3` and rows
 | 512 segments ahead, likewise | 96,000 |
 | 512 ahead, with twice the buffer and without the benchmark's division of the CPUs | 180,000 to 210,000 |
 | The same without writes | 380,000 |
+| As in the third row, with the pacing below | 150,000 |
 
 The guess that the read-ahead was the limit was wrong for the first two rows: the store, the primary, the generator and the consumer shared two CPUs.
 A row costs about 1.2 µs in the store client, 1.2 µs in the feed's thread and 1 µs on the reader. Unpaced, one consumer therefore takes more than a CPU, and the store
