@@ -38,6 +38,26 @@ void add_followers(Reply entries, NodeReport& report) {
   }
 }
 
+void set_scalar_field(std::string_view name, const client::ReplyValue& value, NodeReport& report) {
+  const auto [type, integer, text] = value;
+  if (name == "node_id") report.node_id = static_cast<NodeId>(integer);
+  if (name == "database_id") report.database_id = text;
+  if (name == "store_id") report.store_id = parse_hexadecimal_id(text);
+  if (name == "claim_id") report.claim_id = parse_hexadecimal_id(text);
+  if (name == "term") report.term = static_cast<Term>(integer);
+  if (name == "role") report.is_primary = text == "primary";
+  if (name == "zone") report.zone = text;
+  if (name == "serving") report.is_serving = integer != 0;
+  if (name == "ready") report.is_ready = integer != 0;
+  if (name == "draining") report.is_draining = integer != 0;
+  if (name == "applied_position") report.position = static_cast<Position>(integer);
+  if (name == "reader_count") report.reader_count = static_cast<size_t>(integer);
+  if (name == "warm_percent") report.warm_percent = integer;
+  if (name == "staleness_ms") report.staleness = to_duration(integer);
+  if (name == "write_timeout_ms") report.write_timeout = to_duration(integer);
+  if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
+}
+
 void remove_members(Reply ids, NodeReport& report) {
   for (const client::ReplyValue& id : ids) {
     std::erase_if(report.members, [&](const auto& member) { return member.id == static_cast<NodeId>(id.integer); });
@@ -55,24 +75,8 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     const std::string_view name = values.front().text;
     values = values.subspan(1);
     const Reply value = take_value(values);
-    const auto [type, integer, text] = value.front();
-    if (name == "node_id") report.node_id = static_cast<NodeId>(integer);
-    if (name == "database_id") report.database_id = text;
-    if (name == "store_id") report.store_id = parse_hexadecimal_id(text);
-    if (name == "claim_id") report.claim_id = parse_hexadecimal_id(text);
-    if (name == "term") report.term = static_cast<Term>(integer);
-    if (name == "role") report.is_primary = text == "primary";
-    if (name == "zone") report.zone = text;
-    if (name == "serving") report.is_serving = integer != 0;
-    if (name == "ready") report.is_ready = integer != 0;
-    if (name == "draining") report.is_draining = integer != 0;
-    if (name == "applied_position") report.position = static_cast<Position>(integer);
-    if (name == "reader_count") report.reader_count = static_cast<size_t>(integer);
-    if (name == "warm_percent") report.warm_percent = integer;
-    if (name == "staleness_ms") report.staleness = to_duration(integer);
-    if (name == "write_timeout_ms") report.write_timeout = to_duration(integer);
-    if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
-    if (name == "primary_address") primary_address = text;
+    set_scalar_field(name, value.front(), report);
+    if (name == "primary_address") primary_address = value.front().text;
     if (name == "followers") add_followers(value.subspan(1), report);
     if (name == "cache_only_ids") remove_members(value.subspan(1), report);  // It follows `followers`.
   }
