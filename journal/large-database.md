@@ -1,6 +1,7 @@
 # Serving 4 TB from eight followers
 
-**Status: planned and rehearsed on one machine. It has not run on separate machines.** Every figure for 4 TB below is an estimate.
+4 TB ran on 242 machines, with no wrong answer among those that were checked. **The rate and the p99 were missed:** the machines carried an eighth of the reads for
+30 minutes, with a p99 of 120 to 350 ms in the median second. The runs found eight bugs. The plan comes first below, then [the results](#trial-on-28-machines).
 
 ## The question
 
@@ -47,7 +48,7 @@ tunnel in user space, which carried about 60,000 answers a second per machine an
 | A gateway on each machine | One gateway | It would carry all 1.63 TB twice. Conditional PUTs through two gateways are slow, but only one node competes for a term at a time. |
 | A fixed schedule with kept disks | A controller | As in [the fleet benchmark](fleet-benchmark.md#design). A run that starts too early can be stopped and repeated without a new fill. |
 
-## Time and cost
+## Planned time and cost
 
 | Step | Cores | Minutes | Core-hours |
 | --- | --- | --- | --- |
@@ -89,3 +90,98 @@ loss, and pauses a cache node in place of cutting it off.
 - The first attempt failed because importers started before the primary had created the database. They now wait for it.
 - A starting primary needs 31 s for its store check on SeaweedFS. A standby does that check at its own start, which is why the plan has one.
 - Each importer's packs went to its own machine's volumes, as intended.
+
+## Trial on 28 machines
+
+60 GB of rows on 6 storage machines, 2 followers, 2 clients and 12 cache nodes, at 40,000 reads/s per follower. It took 21 core-hours.
+
+| Run | Answered per follower and second | Note |
+| --- | --- | --- |
+| Null server, on a machine with 72% steal time | 13,000 to 31,000 | That machine was replaced |
+| Null server, on the others | 40,000, with a p99 of 15 to 750 ms | |
+| Direct, one run | 38,000, with a median of 30 to 260 ms | Half of the reads need a peer, and the tunnel is near its limit |
+| Through routers, two runs | **4,000 to 20,000** | The followers were half idle, and the routers refused the rest |
+
+- **The router took the network's jitter for a queue,** lowered its limit to the minimum, and then sustained its own overload. Every earlier test had run on loopback. See [the router's links](router-links.md).
+- A wrong guess was that idle virtual CPUs wake too slowly. Polling for 5 ms before a halt changed nothing.
+- SeaweedFS created volumes late, so importers wrote to other machines and volumes exceeded their limit by half. They are now created in advance. The filer then had no volume for its own log, and got a server for it.
+
+## The runs at 4 TB
+
+The machines were those of the plan, except that clients had 6 cores and disks 20,000 MiB. Steal time was 2 to 58% on the followers' machines and up to 78% on the
+cache nodes', and changed from minute to minute. **The database had no history,** because the script inherited the tests' default. That is fixed, but was not run again. Each row is one run.
+
+| Step | Planned | Measured |
+| --- | --- | --- |
+| Import of 4 TB, which are 1.635 TB in the store | 15 minutes | 9.5 minutes, at 4.3 GB/s |
+| Fill of 118 empty disks to 99% | 20 minutes | 4.6 minutes, at up to 8 GB/s |
+| Loading the catalog of 16,000 tables | | 0.4 to 1.6 s |
+| Opening a disk cache of 13 GiB; its 250,000 hot pages | | 4 ms; 1.9 s |
+| All machines | 461 core-hours | 475, with the trial and three runs instead of one |
+
+### At 40,000 reads/s per follower
+
+The commit was a8cbd76d with the router's fix 06cfbe31. Four of the eight client machines could not get 40,000 answers a second from a null server. The tunnel of a follower's machine
+is one thread, and was 80 to 93% busy at about 25,000 requests to peers a second. With 117 peers and 8 threads, requests hardly ever share a message. The followers
+served about 75,000 reads/s in all. Clients got 28,000 of those in time, and 80% of their reads timed out.
+
+So the network, which was the plan's first risk, decided the rate. A fleet of eight large disks has 7 peers instead of 117, and was not available.
+
+### Thirty minutes at 5,000 reads/s per follower
+
+The same commit, with 10,000 writes/s and 20 schema changes/s. The whole fleet had just restarted, and two followers had empty disks. The bare network's
+median was 10 ms at this rate, and its p99 36 ms in the median second and 219 in the worst. A routed read that needs a peer crosses it twice.
+
+| Five minutes with | Failed of 12 million reads | p99 of the median second; the worst, in ms | Failed writes | Cause of the failures |
+| --- | --- | --- | --- | --- |
+| No fault | 661,315 | 937; 5,000 | 0 | The first two followers to become ready got all reads |
+| A power loss of the primary | 1,659,919 | 354; 5,000 | 129,782 | The same, and a takeover of 12.2 s |
+| A power loss of a log node | 1,599 | 250; 5,000 | 0 | None failed at the fault. Writes paused for 75 ms, and for 67 when it returned. |
+| A follower's restart | 39 | 236; 1,929 | 0 | |
+| A follower with an empty disk | 2,498 | 241; 5,000 | 0 | Not examined. Its packs were covered after 93 s, and its disk was filled after 136. |
+| A cache node that is cut off for 2 minutes | 569,946 | 306; 5,000 | 93,784 | Half a minute earlier, the primary's machine stopped reaching the store and then its followers, for an unknown reason. That takeover needed 7.8 s. |
+
+- The worst generator's p99 by minute, from the start of the warm-up, was 5033, 5033, 5033, 5033, 1275, 1107, 927, 5033, 5033, 2248, 1132, 604, 570, 1929, 2315, 877, 1032, 2785, 675, 759, 646, 663, 2449, 830, 629, 864, 822, 5033, 5033, 906, 768 and 1493 ms. A failure counts as 5 s.
+- In the quietest 12 minutes, 418 of 29.6 million reads failed, and the median was 27 ms. The primary published 715 checkpoints in 740 s. Followers were at most 3 checkpoints
+  behind in 99.9% of the samples, and at most 385 ms stale in 99%.
+- 60% of the reads needed a peer, and 1 to 2% went to the store because their only copy took over 200 ms.
+- A follower's memory grew to 18.6 GiB of its 20, as the cache filled. The primary's stopped at 20.2 GiB, and a cache node used 260 MiB.
+- Neither restarted follower became ready within its 5 minutes.
+- **Only 4% of the answers were checked:** the 3.5 million reads of the writer, with no violation. The check of the other 78 million had not finished after 3 minutes, and I
+  deleted its input by starting the next run. It takes about 20 µs per read on these machines, not the 0.7 that I had planned with.
+
+### What it found
+
+| Bug | Evidence | Change |
+| --- | --- | --- |
+| The router's limit collapses under jitter | The trial | It limits only nodes that report saturation |
+| After that change, an overload behind peers was not shed | 80% timeouts; 250 ejections per router | A backlog of reads that wait for pages counts too, and a node whose links deliver stays in use |
+| Readiness was a cliff | Two followers got 55,000 reads/s while six that were 91 to 96% warm got 250 each | While much of the fleet warms, half-warm followers count as ready |
+| An unready primary got a follower's share of the reads | Its checkpoints took 12 s, and writes 2 s | It ranks last |
+| Routers probed the 110 cache nodes | `INFO` | They are ignored |
+| The index was loaded in one batch of 64 pages at a time | Each batch waited for its slowest peer | 32 tasks load 4 pages each |
+| A takeover listed every pack | 5.6 to 11.6 s from the claim to the first write | See below |
+| The warning about slow reads named all 117 peers | The log | It names the four slowest |
+
+I first suspected the takeover's queries of 118 nodes, and then SeaweedFS's conditional PUTs. A log of each request showed over 150 pages of the listing of `history/`, which has 6 objects.
+The client sent a `start-after` that precedes the prefix, and SeaweedFS then ignores the prefix. With a few thousand packs nobody had noticed. Such a key is no longer sent.
+
+### After the fixes
+
+The commit was 27de1a82, and the standby also had the listing's fix. The run took 400 s, again after a restart of the whole fleet, and the network was quieter: its p99 at 1,000 requests/s was 14 ms, against 30 to 56 before. So the
+comparison shows that the failures have ended, and does not measure the gain of any one change.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Failed reads while the fleet warms, and in the next minutes | 960,000 of 18 million | 1 of 10.8 million |
+| Prewarming of a follower, under load | 458 to 721 s, to 7 GiB | 202 to 279 s, to 6 GiB |
+| Median; p99 of the median second, once warm | 27; 235 ms | 10; 115 ms |
+| Answered in time of 320,000 reads/s | 28,000 | 112,000 |
+| Of the rest, refused instead of timed out | 12% | About 75%, after a median of 1 s |
+| From the primary's power loss to a new primary | 12.2 s | 6.7 s |
+| Answers checked | 4% | All 15.2 million of the regular readers, with no violation. Those of the added overload were not recorded. |
+
+**The failover is still slow here.** The PUT of the seal got no reply for 5.4 s. My guess is that SeaweedFS waited for a lock of the gateway that lost its power. The new primary's
+machine then timed out on the store and briefly on the log nodes, and 55,000 reads and 78,000 writes failed. That was not examined further.
+
+Another 30 minutes would have cost 265 core-hours and missed the rate and the p99 for the same reason, so I did not run them.

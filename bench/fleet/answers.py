@@ -33,5 +33,6 @@ def check_answers(machine: Machine, followers: list[int]) -> None:
         shutil.copyfileobj(source, history)
     for follower in followers:
         reads_path = get_history_path(machine, f"reads-{follower}")
-        verdict = machine.run_tool("check", path, "--retention", "1d", "--reads", reads_path)
+        routed = ["--routed"] if machine.arguments.path == "router" else []
+        verdict = machine.run_tool("check", path, "--retention", "1d", *routed, "--reads", reads_path)
         machine.add_record("check", generator=reads_path.name, passed=verdict["passed"], verdict=verdict)

@@ -52,7 +52,9 @@ def extend_targets_of_late_starts(records: Records) -> None:
 
 def add_published_checkpoint_ids(samples: Sequence[Metrics]) -> None:
     """`samples` are of one primary process, whose checkpoint_id is the adopted one. It starts without a lag."""
-    first_id = max((s.get("checkpoint_id", 0) - s["checkpoints_written_total"] for s in samples), default=0)
+    # Once it has lost its role, it adopts the checkpoints of another.
+    leading_samples = [s for s in samples if s["checkpoints_written_total"] < samples[-1]["checkpoints_written_total"]]
+    first_id = max((s.get("checkpoint_id", 0) - s["checkpoints_written_total"] for s in leading_samples), default=0)
     for sample in samples:
         sample["published_checkpoint_id"] = (
             first_id + written_count if (written_count := sample["checkpoints_written_total"]) else 0
