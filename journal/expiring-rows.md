@@ -48,7 +48,7 @@ Interior pages with deadlines are not stored as compact indexes in memory. That 
 The first plan took the lower of the wall clock and the store's. That is not safe: deadlines that count from a clock that is behind are too early once it is corrected.
 `LogClock` runs at the monotonic rate, and steps only to a time on which both agree. If they disagree at a takeover, the store decides, unless it is ahead and the
 wall clock is consistent with the log. Then rows expire by the earlier clock and new deadlines count from the later one.
-A store whose clock is far behind when a primary starts can still shorten the lives of the rows that are written until it is corrected.
+A store whose clock was wrong could still expire rows early; see [the audit](audit-of-expiry-strings-and-feed.md).
 
 ## Measurements
 

@@ -3,13 +3,12 @@
 import re
 import time
 from contextlib import closing
-from email.utils import formatdate
 
 import pytest
 
 from harness.clock import preload_clock_library
 from harness.cluster import Cluster
-from harness.request_gate import GateRequestHandler, start_request_gate
+from harness.request_gate import GateRequestHandler, SkewedDateHandler, start_request_gate
 from harness.requirements import require_program
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, read_objects, read_tables, replace_objects, run_successfully, write_tables
@@ -19,13 +18,6 @@ pytestmark = pytest.mark.page_store
 
 TABLES = {b"table": {b"key": b"value"}}
 ROLLBACK_DELAY_S = 10  # From docs/stores.md.
-
-
-class SkewedDateHandler(GateRequestHandler):
-    def send_header(self, keyword, value):
-        if keyword.lower() == "date":
-            value = formatdate(time.time() + self.server.date_offset_s, usegmt=True)
-        super().send_header(keyword, value)
 
 
 class HeaderSignatureOnlyHandler(GateRequestHandler):

@@ -1,5 +1,7 @@
 import threading
+import time
 from contextlib import closing, suppress
+from email.utils import formatdate
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
@@ -24,6 +26,7 @@ class RequestGate(ThreadingHTTPServer):
         self.corrupt_key: str | None = None  # Its GETs without a range return a wrong first byte.
         self.max_body_size: int | None = None  # The connection ends after this many bytes of a longer reply.
         self.has_empty_first_pages = False  # Each listing begins with a page without objects. It breaks signatures.
+        self.date_offset_s = 0  # SkewedDateHandler adds it to the Date of each reply.
         self._condition = threading.Condition()
         self._trigger: tuple[str, str] | None = None
         self._is_holding = False
@@ -118,6 +121,13 @@ class GateRequestHandler(BaseHTTPRequestHandler):
             raise ConnectionResetError
 
     do_GET = do_PUT = do_DELETE = forward_request  # noqa: N815
+
+
+class SkewedDateHandler(GateRequestHandler):
+    def send_header(self, keyword: str, value: str) -> None:
+        if keyword.lower() == "date":
+            value = formatdate(time.time() + self.server.date_offset_s, usegmt=True)
+        super().send_header(keyword, value)
 
 
 def start_request_gate(cluster: Cluster) -> RequestGate:

@@ -25,30 +25,55 @@ std::optional<uint64_t> find_agreed_time_ms(const ClockReadings& readings) {
 
 WriteTime LogClock::read_time(const ClockReadings& readings) {
   const std::optional<uint64_t> agreed_ms = find_agreed_time_ms(readings);
-  if (!last_reading_time_ || !is_in_use_) {
+  if (!last_reading_time_ || (!is_in_use_ && (agreed_ms || !is_confirmed_))) {
     start_clock(readings);
   } else {
-    const Duration elapsed = readings.time - *last_reading_time_;
-    time_ += elapsed;
-    const Duration lag = agreed_ms ? milliseconds(*agreed_ms) - time_ : Duration();
-    if (lag > milliseconds(kToleranceMs)) record_rare_branch("log clock stepped");
-    time_ += lag > milliseconds(kToleranceMs) ? lag : std::clamp(lag, -elapsed / kSlewDivisor, elapsed / kSlewDivisor);
+    advance_clock(readings.time - *last_reading_time_, agreed_ms);
   }
   last_reading_time_ = readings.time;
   may_be_behind_ = may_be_behind_ && !agreed_ms;
   const auto time_ms = static_cast<uint64_t>(to_milliseconds(time_));
+  if (agreed_ms && std::max(*agreed_ms, time_ms) - std::min(*agreed_ms, time_ms) <= kToleranceMs) {
+    is_confirmed_ = true;
+    max_unconfirmed_deadline_ms_ = 0;
+  }
   // Whichever clock is right, a row then expires no earlier than its client has asked for.
-  return {time_ms, may_be_behind_ ? std::max(time_ms, readings.min_store_ms.value_or(0)) : time_ms};
+  const uint64_t later_ms = may_be_behind_  ? std::max(readings.wall_ms, readings.min_store_ms.value_or(0))
+                            : is_confirmed_ ? 0
+                                            : agreed_ms.value_or(0);
+  uses_later_clock_ = later_ms > time_ms;
+  return {time_ms, std::max(time_ms, later_ms)};
+}
+
+void LogClock::note_deadlines(const LogRecord& record) {
+  if (is_confirmed_ || uses_later_clock_) return;
+  for (const Operation& operation : record) {
+    if (operation.deadline_ms != kNoDeadlineMs)
+      max_unconfirmed_deadline_ms_ = std::max(max_unconfirmed_deadline_ms_, operation.deadline_ms);
+  }
 }
 
 void LogClock::start_clock(const ClockReadings& readings) {
   const Duration log_time = is_in_use_ ? time_ : Duration();
   const uint64_t store_ms = readings.min_store_ms.value_or(readings.wall_ms);
   const std::optional<uint64_t> agreed_ms = find_agreed_time_ms(readings);
-  // The store's time counts unless it could expire rows that the wall clock would not, and that clock may be right.
-  may_be_behind_ = !agreed_ms && is_in_use_ && readings.wall_ms < store_ms &&
-                   milliseconds(readings.wall_ms + kToleranceMs) >= log_time;
-  time_ = std::max<Duration>(log_time, milliseconds(agreed_ms.value_or(may_be_behind_ ? readings.wall_ms : store_ms)));
+  const auto is_before_log = [&](uint64_t time_ms) { return milliseconds(time_ms + kToleranceMs) < log_time; };
+  // The store's time counts, unless it is before the log or could expire rows that a plausible wall clock would not.
+  may_be_behind_ = !agreed_ms && !is_before_log(readings.wall_ms) &&
+                   (readings.wall_ms < store_ms || is_before_log(store_ms + kStoreTimeResolutionMs));
+  const uint64_t start_ms = agreed_ms.value_or(may_be_behind_ ? std::min(readings.wall_ms, store_ms) : store_ms);
+  time_ = std::max<Duration>(log_time, milliseconds(start_ms));
+}
+
+void LogClock::advance_clock(Duration elapsed, std::optional<uint64_t> agreed_ms) {
+  time_ += elapsed;
+  const Duration lag = agreed_ms ? milliseconds(*agreed_ms) - time_ : Duration();
+  if (lag > milliseconds(kToleranceMs) && has_expired(max_unconfirmed_deadline_ms_, to_milliseconds(time_))) {
+    record_rare_branch("log clock stepped");
+    time_ += lag;
+  } else {
+    time_ += std::clamp(lag, -elapsed / kSlewDivisor, elapsed / kSlewDivisor);
+  }
 }
 
 }  // namespace fstore

@@ -4,6 +4,7 @@
 
 #include "cluster/primary/write_time.h"
 #include "runtime/base/executor.h"
+#include "storage/format/log_segment.h"
 
 namespace fstore {
 
@@ -25,15 +26,21 @@ class LogClock {
       : is_in_use_(log_time_ms > 0), time_(std::chrono::milliseconds(log_time_ms)) {}
 
   WriteTime read_time(const ClockReadings& readings);
-  // Called when a record has the time. Until then no deadline depends on the clock, so each reading sets it anew.
+  // Called when a record has the time. Until then no deadline depends on the clock, so it may run backward.
   void mark_in_use() { is_in_use_ = true; }
+  // Called for each record with deadlines. If they count from an unconfirmed time, no step passes them.
+  void note_deadlines(const LogRecord& record);
 
  private:
   void start_clock(const ClockReadings& readings);
+  void advance_clock(Duration elapsed, std::optional<uint64_t> agreed_ms);
 
   bool is_in_use_;
-  bool may_be_behind_ = false;  // The store's clock is ahead of it, and has never agreed with the wall clock.
-  Duration time_;               // Since the Unix epoch.
+  bool is_confirmed_ = false;      // The wall clock and the store have agreed on `time_`.
+  bool may_be_behind_ = false;     // It has started at the earlier of the two clocks, which have not agreed since.
+  bool uses_later_clock_ = false;  // The last reading has counted deadlines from a time after `time_`.
+  uint64_t max_unconfirmed_deadline_ms_ = 0;
+  Duration time_;  // Since the Unix epoch.
   std::optional<TimePoint> last_reading_time_;
 };
 

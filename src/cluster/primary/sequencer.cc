@@ -298,6 +298,7 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
       if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
     sequenced.has_deadlines = resolved->has_deadlines;
+    if (sequenced.has_deadlines) clock_.note_deadlines(sequenced.record);
     if (sequenced.has_deadlines || sequenced.names)
       deadlines_.note_sequenced_record(sequenced.record, sequenced.has_deadlines);
     if (!sequenced.record.empty()) {

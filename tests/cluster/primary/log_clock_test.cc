@@ -37,11 +37,35 @@ TEST(LogClockTest, FollowsALargeStepOfBothClocksAtOnceAndASmallOneSlowly) {
 
 TEST(LogClockTest, StartsAtTheStoresTimeIfTheWallClockIsAheadOrBeforeTheLog) {
   for (const int64_t wall_error_ms : {kDayMs, -kDayMs}) {
-    for (const int64_t log_time_ms : {int64_t{0}, kStartMs - 5000}) {
-      LogClock clock(log_time_ms);
-      EXPECT_EQ(read_errors(clock, 0, wall_error_ms), kNoError);
-    }
+    LogClock clock(kStartMs - 5000);
+    EXPECT_EQ(read_errors(clock, 0, wall_error_ms), kNoError);
   }
+  LogClock unused_clock(0);
+  EXPECT_EQ(read_errors(unused_clock, 0, kDayMs), kNoError);
+}
+
+TEST(LogClockTest, FirstLogTimeIsNotAheadOfEitherClock) {
+  LogClock clock(0);
+  EXPECT_EQ(read_errors(clock, 0, 0, kDayMs), std::pair(int64_t{0}, kDayMs));
+  EXPECT_EQ(read_errors(clock, 100, -kDayMs, 0), std::pair(-kDayMs, int64_t{0}));
+  EXPECT_EQ(read_errors(clock, 200), kNoError);
+  EXPECT_EQ(read_errors(clock, 300, 0, kDayMs), kNoError);
+  EXPECT_EQ(read_errors(clock, 400, -kDayMs, 0), kNoError);
+}
+
+TEST(LogClockTest, DeadlinesCountFromTheWallClockIfTheStoreIsBeforeTheLog) {
+  LogClock clock(kStartMs - 5000);
+  EXPECT_EQ(read_errors(clock, 0, 0, -kDayMs), std::pair(int64_t{-5000}, int64_t{0}));
+  EXPECT_EQ(read_errors(clock, 100), kNoError);
+}
+
+TEST(LogClockTest, StepWaitsForTheDeadlinesThatCountFromAnUnconfirmedTime) {
+  LogClock clock(kStartMs - 2 * kDayMs);
+  EXPECT_EQ(read_errors(clock, 0, 0, -kDayMs), std::pair(-kDayMs, -kDayMs));
+  clock.note_deadlines({{.deadline_ms = kStartMs - kDayMs + 1000}});
+  EXPECT_EQ(read_errors(clock, 1000), std::pair(-kDayMs, int64_t{0}));
+  clock.note_deadlines({{.deadline_ms = kStartMs + kDayMs}});
+  EXPECT_EQ(read_errors(clock, 1001), kNoError);
 }
 
 TEST(LogClockTest, ExpiresNoRowEarlyIfEitherClockMayBeRight) {

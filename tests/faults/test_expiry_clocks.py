@@ -1,0 +1,73 @@
+"""A wrong clock of the store expires no row early."""
+
+import time
+
+import pytest
+
+from harness.request_gate import SkewedDateHandler, start_request_gate
+from harness.store import format_store_url
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+CLOCK_ERROR_S = 600
+TIME_TO_LIVE_S = 300
+
+
+def start_primary(cluster, date_offset_s):
+    cluster.start_store()
+    gate = start_request_gate(cluster)
+    gate.RequestHandlerClass, gate.date_offset_s = SkewedDateHandler, date_offset_s
+    return gate, cluster.start_primary(store=format_store_url(gate.port))
+
+
+def restart_primary(primary):
+    primary.restart()
+    primary.wait_until_primary()
+    return primary.connect()
+
+
+def correct_store_clock(gate, client):
+    gate.date_offset_s = 0
+    for index in range(3):  # The primary gets the new time with a commit, and uses it for the next write.
+        assert client.call("SET", "other", index) == "OK"
+
+
+def test_row_outlives_the_correction_of_a_clock_that_was_behind(cluster):
+    gate, primary = start_primary(cluster, -CLOCK_ERROR_S)
+    client = primary.connect()
+    assert client.call("SET", "cart", "tea", "EX", TIME_TO_LIVE_S) == "OK"
+    assert client.call("SET", "short", 1, "PX", 10) == "OK"
+    wait_until(lambda: client.call("GET", "short") is None, "the row with the short duration expires")
+    correct_store_clock(gate, client)
+    assert client.call("GET", "cart") == b"tea"
+
+
+@pytest.mark.parametrize(
+    "has_log_time",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="see docs/known-issues.md"))],
+)
+def test_row_outlives_a_restart_after_the_clock_was_behind(cluster, has_log_time):
+    gate, primary = start_primary(cluster, 0)
+    if has_log_time:
+        assert primary.connect().call("SET", "first", 1, "EX", TIME_TO_LIVE_S) == "OK"
+    gate.date_offset_s = -CLOCK_ERROR_S
+    client = restart_primary(primary)
+    assert client.call("SET", "cart", "tea", "EX", TIME_TO_LIVE_S) == "OK"
+    gate.date_offset_s = 0
+    client = restart_primary(primary)
+    assert client.call("SET", "other", 1) == "OK"
+    assert client.call("GET", "cart") == b"tea"
+
+
+@pytest.mark.parametrize("is_wrong_at_start", [False, True])
+def test_clock_that_is_ahead_at_the_first_deadline_does_not_set_the_log_time(cluster, is_wrong_at_start):
+    gate, primary = start_primary(cluster, CLOCK_ERROR_S if is_wrong_at_start else 0)
+    client = primary.connect()
+    assert client.call("SET", "other", 1) == "OK"
+    gate.date_offset_s = CLOCK_ERROR_S
+    assert client.call("SET", "other", 2) == "OK"
+    assert client.call("SET", "first", 1, "EX", TIME_TO_LIVE_S) == "OK"
+    correct_store_clock(gate, client)
+    assert client.call("SET", "cart", "tea", "EXAT", int(time.time()) + TIME_TO_LIVE_S) == "OK"
+    assert client.call("MGET", "first", "cart") == [b"1", b"tea"]
