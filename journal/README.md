@@ -13,7 +13,6 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [One tree walker](tree-walker.md)
 - [Merges on large tables](bounded-merges.md)
 - [Compaction beside the checkpoints](compaction.md)
-- [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
 - [Write amplification on JSON rows](write-amplification.md)
 - [Pages of 4 KiB or 8 KiB](page-size.md)
 - [Page compression](page-compression.md)
@@ -25,6 +24,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Formats that can evolve](format-versions.md)
 - [Writing only the two newest stored formats](old-formats.md)
 - [Subsystems and page sources](source-layout.md)
+- [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
 
 ## The log and its primary
 
@@ -43,6 +43,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Restoring the last segments of the log from a node](lost-last-segments.md)
 - [One check of the root in nodes, and `fstore repair`](root-check-and-repair.md)
 - [A late DELETE after a rollback](deletion-expiry.md)
+- [Proofs of freshness in one round trip](parallel-proofs.md)
 
 ## The read path
 
@@ -58,6 +59,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [The miss path under load](miss-path.md)
 - [Client sessions](sessions.md)
 - [A read names its snapshot](named-snapshots.md)
+- [What limits a follower at the peak](peak-workload.md)
 
 ## Memory and disk caches
 
@@ -105,19 +107,19 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 
 ## Features for applications
 
-- [Expiring rows](expiring-rows.md)
 - [The change feed](change-feed.md)
 - [Redis's string commands](string-commands.md)
 - [Integer cursors for SCAN](scan-cursors.md)
 - [The Python client](python-client.md)
 - [Stock clients and load balancers](stock-clients.md)
+- [Audit of expiry, string commands and the change feed](audit-of-expiry-strings-and-feed.md)
+- [Expiring rows](expiring-rows.md)
 
 ## Operations
 
 - [History and restore](history.md)
 - [Copying a running database](copy.md)
 - [Verifying the packs of earlier copies](copy-verification.md)
-- [A standby that follows its source](standby.md)
 - [Erasing deleted rows](purge.md)
 - [The deadline of a purge](purge-deadlines.md)
 - [A purge of a versioned bucket](purge-of-versioned-buckets.md)
@@ -127,10 +129,10 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Metrics, probes and the log without a cost to readers](monitoring.md)
 - [Health](health.md)
 - [Attributing slow seconds](flight-recorder.md)
-- [What limits a follower at the peak](peak-workload.md)
 - [Configuration and packaging](installation.md)
 - [Access control](access-control.md)
 - [TLS](tls.md)
+- [A standby that follows its source](standby.md)
 
 ## The object store
 
@@ -152,7 +154,6 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [The fleet benchmark](fleet-benchmark.md)
 - [Serving 4 TB from eight followers](large-database.md)
 - [Soak runs](soak.md)
-- [Proofs of freshness in one round trip](parallel-proofs.md)
 - [Log nodes against a faster bucket and the peers](quorum-log-figures.md)
 - [Performance of versions 0.1.0 and 0.2.0](performance-0.2.0.md)
 - [Final measurements](final-measurements.md)

@@ -74,3 +74,8 @@ The opposite case needed the applied log: an abort that only the log nodes had f
 ## Compactions in flight
 
 Random faults rarely met an unfinished compaction: in 800 seeds, three takeovers did, and no full store. With faults that follow a merge step, about 25 takeovers and 11 full stores do. No seed failed.
+
+## An open seed
+
+On commit ff92c10f, seed 28460 of the scenario `log-nodes` failed the check of fresh reads during an outage of the store, as the only one of the seeds 0 to 29,999. Its follower had loaded
+three checkpoints in 0.2 s, 1.3 s before the outage. It then refused a first read with `STALE`. Why it had not caught up is unknown. Later commits schedule the seed differently, and it passes there.
