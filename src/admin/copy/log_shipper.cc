@@ -10,6 +10,7 @@ namespace {
 // Each round costs the source a listing.
 constexpr Duration kBusyRoundInterval = 200ms;
 constexpr Duration kIdleRoundInterval = 500ms;
+constexpr size_t kMaxReadCount = 128;
 
 }  // namespace
 
@@ -29,12 +30,39 @@ Task<Status> LogShipper::run() {
 Task<Status> LogShipper::ship_stored_segments() {
   const Result<Root> root = co_await standby_.read_source_root();
   FSTORE_CO_RETURN_IF_ERROR(root);
+  const Result<bool> is_complete = co_await ship_listed_segments(*root);
+  FSTORE_CO_RETURN_IF_ERROR(is_complete);
+  if (*is_complete) co_return co_await wait_for_writes(0);
   LogCursor cursor(standby_.get_source(), *root, next_slot_, retry_limit_);
   while (true) {
     Result<std::optional<Segment>> segment = co_await cursor.read_segment(position_);
     FSTORE_CO_RETURN_IF_ERROR(segment);
     if (!*segment) co_return co_await wait_for_writes(0);
     FSTORE_CO_RETURN_IF_ERROR(co_await ship_segment(std::move(**segment)));
+  }
+}
+
+// Reads the new segments of the current term in one round trip, where a LogCursor takes about ten to find the end of
+// the log. Returns false at a seal, a large segment or an error of the source, all of which are left to the cursor.
+Task<Result<bool>> LogShipper::ship_listed_segments(const Root& root) {
+  if (root.term != next_slot_.term || next_slot_ < root.get_oldest_log_slot()) co_return false;
+  ObjectStore& source = standby_.get_source();
+  const Result<LogListing> listing = co_await LogListing::list_from(source, root, next_slot_);
+  if (!listing || !listing->is_complete_from(next_slot_)) co_return false;
+  const auto is_segment = [&](LogSlot slot) {
+    return listing->is_listed(slot) && !listing->is_seal(slot) && !listing->is_listed({slot.term + 1, slot.sequence});
+  };
+  std::deque<Future<Result<StoredObject>>> reads;
+  for (LogSlot slot = next_slot_;; reads.pop_front()) {
+    for (; reads.size() < kMaxReadCount && is_segment(slot); ++slot.sequence) {
+      reads.push_back(
+          source.get_object({get_log_key(slot), {}, Priority::kRead, ReadAheadOptions().ordinary_segment_bytes}));
+    }
+    if (reads.empty()) co_return !listing->is_written(slot);
+    const Result<StoredObject> object = co_await reads.front();
+    Result<Segment> segment = object.and_then([](const StoredObject& stored) { return decode_segment(stored.body); });
+    if (!segment || !inspect::check_segment_header(segment->header, root, next_slot_, position_)) co_return false;
+    FSTORE_CO_RETURN_IF_ERROR(co_await ship_segment(std::move(*segment)));
   }
 }
 

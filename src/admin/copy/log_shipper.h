@@ -38,6 +38,7 @@ class LogShipper {
   };
 
   Task<Status> ship_stored_segments();
+  Task<Result<bool>> ship_listed_segments(const Root& root);
   Task<Status> ship_segment(Segment segment);
   Task<Status> seal_terms_before(Term term);
   Task<Status> copy_attached_packs(const Segment& segment);
