@@ -99,6 +99,7 @@ def write_continuously(node):
 @pytest.mark.parametrize("uses_log_nodes", [False, True])
 def test_standby_follows_a_failover_and_replaces_the_source(cluster, standby, tmp_path, uses_log_nodes):
     cluster.uses_log_nodes = uses_log_nodes
+    cluster.start_primary().kill()  # The standby lacks the log of this term.
     primary = cluster.start_primary()
     tables = generate_tables("shop:", [500, 0]) | TABLES
     copier = Copier(cluster, standby)
@@ -193,6 +194,10 @@ def test_killed_copier_holds_nothing_and_resumes_after_the_log_is_collected(clus
     reader = standby.start_follower().connect()
     copier.process.kill()
 
+    primary.kill()
+    primary.restart()
+    primary.wait_until_primary()
+    writer = primary.connect()
     writer.write("TABLE.DROP", "dropped:0")
     primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "key", "skipped"))
     token = writer.write("ROW.PUT", "t", "key", "new")
@@ -205,6 +210,27 @@ def test_killed_copier_holds_nothing_and_resumes_after_the_log_is_collected(clus
     wait_until(lambda: sum(standby.store.list_objects("packs/").values()) < 100_000, "the standby frees the table")
     assert read_row(reader, "key", writer.write("ROW.PUT", "t", "key", "newest")) == b"newest"
     assert promote_and_read_tables(standby, copier) == {b"t": {b"key": b"newest"}}
+    run_successfully(standby, "inspect", verify=True)
+
+
+def test_copier_that_resumes_copies_the_catalogs_of_the_missed_checkpoints(cluster, standby):
+    primary = cluster.start_primary(checkpoint_interval="20ms")
+    writer = primary.connect()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(write_tables(writer, TABLES))
+    assert copier.process.stop() == 0
+
+    def count_catalogs():
+        return sum(key.endswith(".catalog-0") for key in cluster.store.list_objects("checkpoints/"))
+
+    expected_count = count_catalogs() + 3
+    while True:
+        primary.wait_for_checkpoint(position := writer.write("ROW.PUT", "t", "key", "new"))
+        if count_catalogs() >= expected_count:
+            break
+    copier.process.restart()
+    copier.wait_for_position(position, "checkpoint_position")
+    assert copier.get_metric("resynchronizations_total") == 0
     run_successfully(standby, "inspect", verify=True)
 
 

@@ -1,5 +1,7 @@
 #include "admin/copy/checkpoint_shipper.h"
 
+#include <map>
+
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
@@ -12,6 +14,20 @@ constexpr size_t kConcurrency = 32;
 constexpr uint64_t kMaxSegmentBacklog = 4096;
 
 uint64_t get_first_retained_id(const Root& root) { return root.checkpoint.id + 1 - root.checkpoint_terms.size(); }
+
+// Sets the body of `object`, and `manifest` unless it is a page list.
+Task<Status> read_checkpoint_object(ObjectStore& source, PutRequest& object, std::optional<Manifest>& manifest) {
+  const Result<StoredObject> stored = co_await source.get_object({object.key});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  object.body = stored->body;
+  if (object.key == get_page_list_key(parse_checkpoint_key(object.key).value_or(CheckpointName()))) {
+    co_return decode_object<PageList>(*object.body).map([](const PageList& /*list*/) {});
+  }
+  co_return decode_object<Manifest>(*object.body).map([&](Manifest decoded) {
+    decoded.tables = std::vector<CatalogEntry>();
+    manifest = std::move(decoded);
+  });
+}
 
 }  // namespace
 
@@ -65,45 +81,58 @@ Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root ro
   const uint64_t first_retained_id = changes.has_full_catalog ? first_id : get_first_retained_id(*previous);
   while (get_first_retained_id(root) < first_retained_id) root.checkpoint_terms.erase(root.checkpoint_terms.begin());
 
-  std::vector<PutRequest>& objects = changes.objects;
+  std::vector<std::string> keys;
+  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
+    keys.push_back(get_manifest_key(root.get_checkpoint_name(id)));
+    keys.push_back(get_page_list_key(root.get_checkpoint_name(id)));
+  }
+  Result<std::vector<Manifest>> manifests = co_await read_checkpoint_objects(std::move(keys), changes.objects);
+  FSTORE_CO_RETURN_IF_ERROR(manifests);
+
+  // A verification also expects the superseded catalogs of the retained checkpoints.
+  std::map<uint64_t, uint32_t, std::greater<>> shard_counts;
+  for (const Manifest& manifest : *manifests) {
+    const auto [id, shard_count] = manifest.completed_catalog;
+    if (root.retains_checkpoint(id)) shard_counts[id] = shard_count;
+  }
   if (changes.has_full_catalog || catalog_id != previous->catalog_checkpoint_id) {
-    for (uint32_t index = 0; index < root.catalog_shard_count; ++index) {
-      objects.push_back({get_catalog_shard_key(root.get_checkpoint_name(catalog_id), index)});
+    shard_counts[catalog_id] = root.catalog_shard_count;
+  }
+  keys = {};
+  for (const auto& [id, shard_count] : shard_counts) {
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      keys.push_back(get_catalog_shard_key(root.get_checkpoint_name(id), index));
     }
   }
-  const size_t shard_count = objects.size();
-  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
-    objects.push_back({get_manifest_key(root.get_checkpoint_name(id))});
+  Result<std::vector<Manifest>> shards = co_await read_checkpoint_objects(std::move(keys), changes.objects);
+  FSTORE_CO_RETURN_IF_ERROR(shards);
+  if (changes.has_full_catalog) {
+    changes.manifests = std::move(*shards);
+    changes.manifests.resize(root.catalog_shard_count);
   }
-  std::vector<Manifest>& manifests = changes.manifests;
-  manifests.resize(objects.size());
-  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
-    objects.push_back({get_page_list_key(root.get_checkpoint_name(id))});
-  }
-  FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {
-    return standby_.retry_request([&, index] {
-      return read_checkpoint_object(objects[index], index < manifests.size() ? &manifests[index] : nullptr);
-    });
-  }));
-  if (!changes.has_full_catalog) {
-    manifests.erase(manifests.begin(), manifests.begin() + static_cast<std::ptrdiff_t>(shard_count));
-  } else if (catalog_id > 0) {
-    manifests.erase(manifests.begin() + static_cast<std::ptrdiff_t>(shard_count));  // The shards include its changes.
+  for (Manifest& manifest : *manifests) {
+    if (!changes.has_full_catalog || manifest.checkpoint.id > catalog_id)
+      changes.manifests.push_back(std::move(manifest));
   }
   changes.root = std::move(root);
   co_return changes;
 }
 
-// Without `manifest`, the object is a page list.
-Task<Status> CheckpointShipper::read_checkpoint_object(PutRequest& object, Manifest* manifest) {
-  const Result<StoredObject> stored = co_await standby_.get_source().get_object({object.key});
-  FSTORE_CO_RETURN_IF_ERROR(stored);
-  object.body = stored->body;
-  if (manifest == nullptr) co_return decode_object<PageList>(*object.body).map([](const PageList& /*list*/) {});
-  co_return decode_object<Manifest>(*object.body).map([&](Manifest decoded) {
-    decoded.tables = std::vector<CatalogEntry>();
-    *manifest = std::move(decoded);
-  });
+Task<Result<std::vector<Manifest>>> CheckpointShipper::read_checkpoint_objects(std::vector<std::string> keys,
+                                                                               std::vector<PutRequest>& objects) {
+  const size_t first_index = objects.size();
+  for (std::string& key : keys) objects.push_back({std::move(key)});
+  std::vector<std::optional<Manifest>> decoded(keys.size());
+  FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(keys.size(), kConcurrency, [&](size_t index) {
+    return standby_.retry_request([&, index] {
+      return read_checkpoint_object(standby_.get_source(), objects[first_index + index], decoded[index]);
+    });
+  }));
+  std::vector<Manifest> manifests;
+  for (std::optional<Manifest>& manifest : decoded) {
+    if (manifest) manifests.push_back(std::move(*manifest));
+  }
+  co_return manifests;
 }
 
 Task<Status> CheckpointShipper::publish_changes(const Changes& changes, LogShipper* log) {
@@ -119,7 +148,8 @@ Task<Status> CheckpointShipper::publish_changes(const Changes& changes, LogShipp
     }
     for (const PackUsage& usage : manifest.packs) {
       if (usage.live_bytes == 0) {
-        new_packs.erase(usage.pack);
+        // A follower that adopts several checkpoints at once warms the pages of each.
+        if (log == nullptr || changes.has_full_catalog) new_packs.erase(usage.pack);
       } else if (!catalog_.packs.contains(usage.pack)) {
         new_packs[usage.pack] = usage;
       }

@@ -30,7 +30,9 @@ class CheckpointShipper {
   };
 
   Task<Result<Changes>> read_changes(Root root);
-  Task<Status> read_checkpoint_object(PutRequest& object, Manifest* manifest);
+  // Appends the source's objects to `objects`, and returns the manifests and catalog shards among them, in order.
+  Task<Result<std::vector<Manifest>>> read_checkpoint_objects(std::vector<std::string> keys,
+                                                              std::vector<PutRequest>& objects);
   Task<Status> publish_changes(const Changes& changes, LogShipper* log);
   void update_collector(std::optional<GarbageCollector>& collector, const Changes& changes);
 

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/format/object_keys.h"
+#include "storage/log/log_objects.h"
+#include "storage/metadata/root_check.h"
 
 namespace fstore::copy {
 namespace {
@@ -12,9 +14,14 @@ constexpr Duration kBusyRoundInterval = 200ms;
 constexpr Duration kIdleRoundInterval = 500ms;
 constexpr size_t kMaxReadCount = 128;
 
+Task<Status> write_seal(StandbyStore& standby, LogSlot slot) {
+  return standby.write_object(get_log_key(slot), share_bytes(encode_object(Seal())), Priority::kControl);
+}
+
 }  // namespace
 
 Task<Status> LogShipper::run() {
+  FSTORE_CO_RETURN_IF_ERROR(co_await seal_skipped_terms());
   for (bool is_first_round = true;; is_first_round = false) {
     const TimePoint start_time = get_current_time();
     const LogSlot start_slot = next_slot_;
@@ -24,6 +31,25 @@ Task<Status> LogShipper::run() {
     if (is_first_round) spdlog::info("the standby is current at position {}", position_);
     co_await sleep_until(start_time + (next_slot_ == start_slot ? kIdleRoundInterval : kBusyRoundInterval));
   }
+}
+
+// Every ended term of a database has a seal. For the terms whose log was skipped, its sequence does not matter, since
+// no node reads the log before the checkpoint.
+Task<Status> LogShipper::seal_skipped_terms() {
+  const Result<inspect::ObjectSizes> sizes =
+      co_await standby_.retry_request([&] { return inspect::list_all_objects(standby_.get_store(), kLogKeyPrefix); });
+  FSTORE_CO_RETURN_IF_ERROR(sizes);
+  absl::btree_set<Term> sealed_terms;
+  for (const auto& [key, size] : *sizes) {
+    if (const std::optional<LogSlot> slot = parse_log_key(key); slot && is_seal_size(size))
+      sealed_terms.insert(slot->term);
+  }
+  std::vector<LogSlot> slots;
+  for (Term term = get_first_term(standby_.get_root().value_or(Root())); term < next_slot_.term; ++term) {
+    if (!sealed_terms.contains(term)) slots.push_back({term, next_slot_.sequence});
+  }
+  co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,
+                                               [&](size_t index) { return write_seal(standby_, slots[index]); });
 }
 
 // Afterwards the standby has every segment that was committed in the source's store before the call.
@@ -86,8 +112,7 @@ Task<Status> LogShipper::seal_terms_before(Term term) {
   for (; next_slot_.term < term; ++next_slot_.term) {
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
     FSTORE_CO_RETURN_IF_ERROR(co_await standby_.raise_term(term));
-    FSTORE_CO_RETURN_IF_ERROR(co_await standby_.write_object(get_log_key(next_slot_),
-                                                             share_bytes(encode_object(Seal())), Priority::kControl));
+    FSTORE_CO_RETURN_IF_ERROR(co_await write_seal(standby_, next_slot_));
   }
   co_return Status();
 }

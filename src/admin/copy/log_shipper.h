@@ -37,6 +37,7 @@ class LogShipper {
     Position end_position;
   };
 
+  Task<Status> seal_skipped_terms();
   Task<Status> ship_stored_segments();
   Task<Result<bool>> ship_listed_segments(const Root& root);
   Task<Status> ship_segment(Segment segment);
