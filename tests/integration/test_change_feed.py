@@ -188,6 +188,19 @@ def test_purged_rows_are_not_returned(cluster):
             assert "purge" in reader.expect_error("EXPIRED", "LOG.READ", 0, "PREFIX", prefix).text
 
 
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+def test_purged_rows_are_not_returned_after_their_table_gets_its_former_name(cluster):
+    client = cluster.start_primary(create_history="24h", **SHORT_RETENTION).connect()
+    cursor = client.write("TABLE.CREATE", "shop:a")
+    client.write("ROW.PUT", "shop:a", "key", "secret")
+    client.call_transaction(["ROW.DEL", "shop:a", "key"], ["TABLE.RENAME", "shop:a", "erased:a"])
+    run_successfully(cluster, "purge", prefix="erased:")
+    position = client.write("TABLE.RENAME", "erased:a", "shop:a")
+    reader = cluster.start_follower().connect()
+    reader.read("ROW.COUNT", "shop:a", "AFTER", position, *WAIT)
+    reader.expect_error("EXPIRED", "LOG.READ", cursor)
+
+
 def test_router_forwards_the_feed(cluster):
     cluster.start_primary(create_history="24h")
     followers = [cluster.start_follower() for _ in range(2)]
