@@ -12,7 +12,9 @@ namespace {
 // Each round costs the source a listing.
 constexpr Duration kBusyRoundInterval = 200ms;
 constexpr Duration kIdleRoundInterval = 500ms;
-constexpr size_t kMaxReadCount = 128;
+constexpr size_t kMaxReadBytes = 160 * kMiB;
+// With log nodes, a segment is stored once it has reached 4 MiB.
+constexpr size_t kMaxArchivedSegmentBytes = 5 * kMiB;
 
 Task<Status> write_seal(StandbyStore& standby, LogSlot slot) {
   return standby.write_object(get_log_key(slot), share_bytes(encode_object(Seal())), Priority::kControl);
@@ -78,11 +80,12 @@ Task<Result<bool>> LogShipper::ship_listed_segments(const Root& root) {
   const auto is_segment = [&](LogSlot slot) {
     return listing->is_listed(slot) && !listing->is_seal(slot) && !listing->is_listed({slot.term + 1, slot.sequence});
   };
+  const size_t max_byte_count =
+      root.generation.is_open() ? kMaxArchivedSegmentBytes : ReadAheadOptions().ordinary_segment_bytes;
   std::deque<Future<Result<StoredObject>>> reads;
   for (LogSlot slot = next_slot_;; reads.pop_front()) {
-    for (; reads.size() < kMaxReadCount && is_segment(slot); ++slot.sequence) {
-      reads.push_back(
-          source.get_object({get_log_key(slot), {}, Priority::kRead, ReadAheadOptions().ordinary_segment_bytes}));
+    for (; reads.size() < kMaxReadBytes / max_byte_count && is_segment(slot); ++slot.sequence) {
+      reads.push_back(source.get_object({get_log_key(slot), {}, Priority::kRead, max_byte_count}));
     }
     if (reads.empty()) co_return !listing->is_written(slot);
     const Result<StoredObject> object = co_await reads.front();
