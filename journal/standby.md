@@ -35,6 +35,14 @@ instead of searching for the end of its log.
 
 The copier reads only the source's store. Subscribing to the primary would save the 250 ms for which log nodes hold a write, but needs a second path and a node's rights.
 
+The first version read the source only with `LogCursor`. That finds the end of the log by reading ahead until a "not found", and then lists, reads and confirms: about ten round trips. At 10,000 writes a second
+and 70 ms to the source, the lag reached 5.0 and 6.6 s in two runs without log nodes. Listing first and reading the listed segments at once lowered that to 1.7 and 2.0 s. The cursor remains for seals and errors.
+With log nodes the lag still reached 4.2 s, because their segments exceeded the size limit of those reads. With a limit of 5 MiB it was 1.0 s. Writes resumed after 2.5 to 7.4 s in all runs, on an overloaded machine.
+
+Runs with random kills, pauses, failovers, imports and a second copier found no wrong row, but two cases in which `fstore inspect --verify` reported damage. It expects every full catalog that a retained manifest
+names, and a seal for every earlier term. The copier now provides both. The seals of skipped terms are written just after the root, since before it they would prove a hole in the log. A primary that claims
+the standby in that moment leaves them missing, which harms nothing but that report.
+
 ## Holding the source's objects
 
 A lease for the whole run would hold packs that the copier has long copied, and each new one is a write and a checkpoint. The retention of 60 s covers an ordinary lag, so the copier holds nothing. Only a
