@@ -452,14 +452,6 @@ Duration get_staleness(const Snapshot& snapshot, TimePoint now) {
   return now - std::max(snapshot.freshness.acknowledged.time, snapshot.freshness.servable.time);
 }
 
-}  // namespace
-
-Duration read_cpu_clock(clockid_t clock) {
-  timespec time{};
-  if (clock_gettime(clock, &time) != 0) return 0s;
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 InfoSection describe_expiry(const ExpiryStatistics& statistics) {
   SectionBuilder section("Expiry");
   section.add_number("expired_rows_total", statistics.expired_row_count.load(),
@@ -469,6 +461,14 @@ InfoSection describe_expiry(const ExpiryStatistics& statistics) {
   section.add_duration("expiry_sweep_lag_ms", std::chrono::milliseconds(statistics.sweep_lag_ms),
                        "How long ago the oldest row that still takes space may have expired; 0 on a follower.");
   return section.take_section();
+}
+
+}  // namespace
+
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return 0s;
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
