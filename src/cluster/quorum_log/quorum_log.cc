@@ -51,7 +51,7 @@ Task<std::optional<uint64_t>> QuorumLog::confirm_generation(TimePoint deadline) 
   const std::string location = replica_.store.get_location();
   if (!root->has_open_generation(location)) co_return std::nullopt;
   const quorum::GenerationMembers members = get_generation_members(*root, location);
-  if (!co_await quorum::confirm_generation_is_open(links_, members, deadline)) co_return std::nullopt;
+  if (!co_await quorum::confirm_generation_is_open(proof_links_, members, deadline)) co_return std::nullopt;
   co_return root->generation.nonce;
 }
 

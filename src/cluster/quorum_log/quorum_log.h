@@ -14,7 +14,7 @@ namespace fstore {
 class QuorumLog final : public StoreLog {
  public:
   QuorumLog(const Replica& replica, Transport& transport)
-      : StoreLog(replica, transport), replica_(replica), transport_(transport), links_(transport) {}
+      : StoreLog(replica, transport), replica_(replica), transport_(transport) {}
 
   // It also seals the generation, and stores the batches that the store lacks. The root goes on naming the generation
   // until the appender replaces it.
@@ -30,7 +30,9 @@ class QuorumLog final : public StoreLog {
  private:
   Replica replica_;
   Transport& transport_;
-  quorum::MemberLinks links_;
+  quorum::MemberLinks links_{transport_};
+  // A follower keeps these open. The fault that causes a takeover may have silenced them, so it uses links_.
+  quorum::MemberLinks proof_links_{transport_};
   // Of this node, and of the primaries that have proven to it that they use the same store.
   std::set<EndpointTag> endpoint_tags_{compute_endpoint_tag(replica_.store)};
   Term tagged_term_ = 0;  // The last one whose primary's tag was added.
