@@ -46,3 +46,8 @@ These were single runs of scripts that are not in the repository.
 | Rights | 23 commands by users without the right to their string table: alone, in `MULTI` and in `STRING.CALL`, on a node and a router. All were refused. |
 
 Only read, and not run: the router's retries of string writes, sweeps beside large transactions with a held log time, and the feed's memory after an accepted loss of the log.
+
+## A wrong first version
+
+The first fix counted new deadlines from the later of the two clocks at each reading. The simulation (seed 1043 with log nodes) had a wall clock that was behind and then jumped ahead, which
+prolonged a row by 91 s. The clock that counts is now chosen once, at the start.

@@ -38,9 +38,8 @@ WriteTime LogClock::read_time(const ClockReadings& readings) {
     max_unconfirmed_deadline_ms_ = 0;
   }
   // Whichever clock is right, a row then expires no earlier than its client has asked for.
-  const uint64_t later_ms = may_be_behind_  ? std::max(readings.wall_ms, readings.min_store_ms.value_or(0))
-                            : is_confirmed_ ? 0
-                                            : agreed_ms.value_or(0);
+  uint64_t later_ms = is_confirmed_ ? 0 : agreed_ms.value_or(0);
+  if (may_be_behind_) later_ms = is_store_behind_ ? readings.wall_ms : readings.min_store_ms.value_or(0);
   uses_later_clock_ = later_ms > time_ms;
   return {time_ms, std::max(time_ms, later_ms)};
 }
@@ -59,8 +58,8 @@ void LogClock::start_clock(const ClockReadings& readings) {
   const std::optional<uint64_t> agreed_ms = find_agreed_time_ms(readings);
   const auto is_before_log = [&](uint64_t time_ms) { return milliseconds(time_ms + kToleranceMs) < log_time; };
   // The store's time counts, unless it is before the log or could expire rows that a plausible wall clock would not.
-  may_be_behind_ = !agreed_ms && !is_before_log(readings.wall_ms) &&
-                   (readings.wall_ms < store_ms || is_before_log(store_ms + kStoreTimeResolutionMs));
+  is_store_behind_ = is_before_log(store_ms + kStoreTimeResolutionMs);
+  may_be_behind_ = !agreed_ms && !is_before_log(readings.wall_ms) && (readings.wall_ms < store_ms || is_store_behind_);
   const uint64_t start_ms = agreed_ms.value_or(may_be_behind_ ? std::min(readings.wall_ms, store_ms) : store_ms);
   time_ = std::max<Duration>(log_time, milliseconds(start_ms));
 }

@@ -38,6 +38,7 @@ class LogClock {
   bool is_in_use_;
   bool is_confirmed_ = false;      // The wall clock and the store have agreed on `time_`.
   bool may_be_behind_ = false;     // It has started at the earlier of the two clocks, which have not agreed since.
+  bool is_store_behind_ = false;   // At that start, the store's clock was before the log time.
   bool uses_later_clock_ = false;  // The last reading has counted deadlines from a time after `time_`.
   uint64_t max_unconfirmed_deadline_ms_ = 0;
   Duration time_;  // Since the Unix epoch.

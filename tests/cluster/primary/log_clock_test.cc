@@ -74,6 +74,7 @@ TEST(LogClockTest, ExpiresNoRowEarlyIfEitherClockMayBeRight) {
   EXPECT_EQ(read_errors(clock_with_wrong_store, 100), kNoError);
   LogClock clock_with_wrong_wall(kStartMs - 2 * kDayMs);
   EXPECT_EQ(read_errors(clock_with_wrong_wall, 0, -kDayMs, 0), std::pair(-kDayMs, int64_t{0}));
+  EXPECT_EQ(read_errors(clock_with_wrong_wall, 50, kDayMs, 0), std::pair(-kDayMs, int64_t{0}));
   EXPECT_EQ(read_errors(clock_with_wrong_wall, 100), kNoError);
 }
 
