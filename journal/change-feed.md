@@ -80,3 +80,18 @@ The history keeps purged rows for a window. Until now only users with the right 
 ## Renames across a prefix
 
 A table that is renamed into a consumer's tables has rows that it has never seen, which is what `import` means. One that is renamed away is a `drop`. Neither reveals a name that the user may not read.
+
+## The readers' latency
+
+Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#the-change-feed) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
+Each cell has the three runs. The follower's steal time was at most 0.07%. No request failed, and no read had a wrong answer. The benchmark counts the feed's rows, but does not check them.
+
+| Phase, in order | Median, ms | p99, ms | Worst second's p99, ms | Device reads per read | Rows a second | Replies a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| `shop` | 0.062, 0.062, 0.067 | 0.399, 0.430, 0.408 | 0.420, 0.465, 0.428 | 0.29 | | |
+| `catch-up` | 0.079, 0.078, 0.078 | 0.516, 0.522, 0.498 | 0.561, 0.541, 0.549 | 0.24 | 120,400, 119,700, 120,500 | 362, 363, 358 |
+| `waiting` | 0.063, 0.064, 0.059 | 0.393, 0.389, 0.371 | 0.406, 0.416, 0.414 | 0.23 | 0 | 0 |
+| `following` | 0.063, 0.065, 0.060 | 0.408, 0.424, 0.391 | 0.428, 0.453, 0.444 | 0.22 | 5,316, 5,447, 5,625 | 2,574, 2,607, 2,549 |
+
+**The catch-up misses the target of 20% in every run,** with 29, 21 and 22%. The device reads show that the memory cache was still warming during `shop`, which favors the later phases. Relative to `waiting`, the catch-up
+adds 31 to 34%. A slower pacing was not tried; the rate has a fifth to spare.

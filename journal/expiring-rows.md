@@ -80,3 +80,13 @@ field of 56 bits that keeps `Row` at its size, and the compiler stores it in thr
 
 Two attempts to regain the difference in `ReplyWriter::write_string()` were discarded. `push_back()` for the line end cost 24 instructions more per row. One append for short strings brought the scan to 70,257,
 but the get to 4,318.
+
+**Throughput of tables without deadlines,** on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#tables-without-expiry). The newer build ran first in the second round.
+Both of the follower's CPUs were saturated, and the machine's steal time was 0.01%.
+
+| Build | Thousand gets a second | Thousand scans of 20 rows a second |
+| --- | --- | --- |
+| a8cbd76d, before expiry | 1,113, 1,154, 1,156 | 197.2, 199.8, 206.9 |
+| 7bb9e5ae | 1,101, 1,101, 1,089 | 194.4, 193.3, 192.8 |
+
+The ranges do not overlap, so **the target of no slowdown is missed**, by 4.6% and 3.3% in the medians. The builds also differ in the string commands, the change feed and other changes, so these runs do not show how much of that is due to expiry.

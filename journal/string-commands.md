@@ -60,3 +60,20 @@ With one client program and the same 100,000 rows (`redis-benchmark -c 50 -P 16 
 | `INCR` of one key, one run | 7.9 |
 
 Loading Valkey through `WAITAOF` took four minutes for 32 MiB, so the scenario loads without it.
+
+## Beside Valkey and Kvrocks
+
+Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#string-commands) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
+Each cell has the three rounds, whose steal time was 0.02, 0.02 and 0.01%. No request failed, and no answer was wrong.
+
+| | fstore | Through the router | Valkey | Kvrocks |
+| --- | --- | --- | --- | --- |
+| `GET` median, ms | 0.676, 0.618, 0.647 | 0.725, 0.791, 0.750 | 4.06, 4.36, 1.69 | 0.121, 0.116, 0.095 |
+| `GET` p99, ms | 1.96, 1.70, 1.85 | 2.54, 2.59, 2.59 | 7.24, 8.00, 5.51 | 4.05, 0.909, 0.725 |
+| `SET` median, ms | 1.11, 1.10, 1.06 | 1.09, 1.11, 1.02 | 13.0, 12.0, 5.24 | 0.289, 0.264, 0.218 |
+| `SET` p99, ms | 5.90, 5.57, 5.41 | 7.05, 5.44, 5.57 | 17.7, 21.4, 13.9 | 6.85, 3.10, 3.03 |
+| CPU time per operation at that load, µs | 89, 90, 90 | 85, 85, 84 | 40, 41, 40 | 61, 58, 52 |
+| Thousand pipelined `GET`s a second | 1,541, 1,625, 1,635 | 1,461, 1,617, 1,754 | 526, 530, 567 | 417, 432, 453 |
+| CPU time per pipelined `GET`, µs | 2.7, 2.5, 2.5 | 2.6, 2.4, 2.2 | 3.8, 3.7, 3.5 | 9.5, 9.2, 8.8 |
+
+The CPU time omits the log nodes, the store and the router. The primary had `busy-poll=0`, the benchmark's default, unlike in the measurements of `bench/run.py commit`.

@@ -53,3 +53,25 @@ and a generator that polls. Polling on the members' sync threads gained 10 to 25
 Sending each batch to two members first would spare a shared device a third of its syncs. It was not built: with two members, the median second's p99 is 4.1 to 4.8 ms instead of 2.8.
 
 **The goal of 1.5 times the roofline is missed.** A round trip plus a sync took 0.23 to 0.26 ms, so the median is 3.8 times that. A client's own round trip, which the roofline omits, uses half of the allowed margin.
+
+## Scattered writes beside Kvrocks, and reads beside them
+
+These are single runs of commit 7bb9e5ae on an idle machine with 32 cores of an AMD EPYC, with `--directory /var/tmp --store-directory /dev/shm`. No answer was wrong.
+
+`bench/run.py scattered-write-rate --data-mib 4096 --memory-mib 2048 --seconds 48 --warmup-seconds 2` offered 50,000 rows a second, with steal time under 0.03%. Kvrocks had the primary's 8 CPUs, and also served the 1,000 reads a second there.
+fstore's follower, log nodes and store had other CPUs. The kinds of Kvrocks's failures were not recorded; a failed write counts as 10 s.
+
+| System | Writes a second; in the last third | Failed writes | Write median; p99, ms | Read p99, ms | Bytes per log byte: store; SSD |
+| --- | --- | --- | --- | --- | --- |
+| fstore | 50,016; 50,061 | 0 | 1.34; 7.67 | 0.90 | 3.4; 2.4 |
+| Kvrocks | 34,144; 30,815 | 762,807 | 5,167; 10,011 | 51 | |
+
+`bench/run.py reads-during-writes --seconds 60` had its default size of 15,260 MiB. No request failed.
+
+| Phase | Seconds | Read p99, ms | Writes a second | Write median; p99, ms | Bytes per log byte: store; SSD | Steal time, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `before` | 20 | 0.582 | | | | 0.05 |
+| `during` | 60 | 1.188 | 50,070 | 1.95; 8.65 | 3.2; 2.3 | 0.30 |
+| `after` | 20 | 0.528 | | | | 0.01 |
+
+The bytes are those of the last third. Runs this short do not reach the steady state of merging. An earlier run of 60 s, with 7.5 GiB of data and 2 GiB of memory, had a read p99 of 0.83 ms, and 4.0 and 3.1 bytes per log byte.
