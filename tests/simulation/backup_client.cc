@@ -122,6 +122,7 @@ void BackupClient::check_erasure(Position start_position, Position position, con
     if (row.is_deleted && model.is_table_written(table, position, model.get_position())) return;
     for (const Position later : positions) {
       if (row.is_deleted || later > last_positions[table]) break;
+      // NOLINTNEXTLINE(readability-suspicious-call-argument): the time is that of the start, as intended.
       const DatabaseModel::StoredRow* stored = model.find_row(table, row.key, later, start_position);
       if (stored != nullptr && stored->value == row.value) return;
     }

@@ -20,8 +20,8 @@ constexpr int kPauseFactor = 4;
 
 class DeletionWaiter {
  public:
-  DeletionWaiter(ObjectStore& store, const RewriteSummary& summary, RewriteOptions options)
-      : store_(store), summary_(summary), options_(std::move(options)) {}
+  DeletionWaiter(ObjectStore& store, RewriteSummary summary, RewriteOptions options)
+      : store_(store), summary_(std::move(summary)), options_(std::move(options)) {}
 
   Task<Result<Remainder>> run() {
     std::vector<std::string> previous_keys;
@@ -134,7 +134,7 @@ bool needs_checkpoint_object(const Root& root, CheckpointName name, const std::s
 }
 
 Task<Result<Remainder>> wait_for_deletions(ObjectStore& store, RewriteSummary summary, RewriteOptions options) {
-  DeletionWaiter waiter(store, summary, std::move(options));
+  DeletionWaiter waiter(store, std::move(summary), std::move(options));
   co_return co_await waiter.run();
 }
 

@@ -23,6 +23,9 @@ class TaskRunner {
     loop_.post([this, task = std::move(task), promise = std::move(promise)]() mutable {
       tasks_.spawn(forward_result(std::move(task), std::move(promise)));
     });
+    // ThreadSanitizer runs no signal handler on a thread that stays in one futex wait.
+    while (result.wait_for(std::chrono::seconds(1)) == std::future_status::timeout) {
+    }
     return result.get();
   }
 
