@@ -33,6 +33,7 @@ from bench.scenarios import (
     write_rate,
 )
 from bench.settings import Settings, add_common_options, complete_settings
+from bench.timeline.command import add_timeline_options, run_timeline_command
 
 SCENARIOS = {
     "ssd": shop.SSD,
@@ -85,6 +86,7 @@ def main() -> int:
         command.set_defaults(**scenario.defaults)
     add_fleet_commands(commands.add_parser("fleet", help="many followers through faults, on one machine or several"))
     add_large_options(commands.add_parser("large", help="4 TB on SeaweedFS, served by a fleet on hundreds of machines"))
+    add_timeline_options(commands.add_parser("timeline", help="where the time of fleet or large goes"))
     settings = parser.parse_args(namespace=Settings())
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -95,6 +97,9 @@ def main() -> int:
             return 0 if run_fleet_command(parser, settings) else 1
         if settings.name == "large":
             return 0 if run_large_command(parser, settings) else 1
+        if settings.name == "timeline":
+            run_timeline_command(settings)
+            return 0
         complete_settings(parser, settings)
         return 0 if run_scenario(SCENARIOS[settings.name], settings) else 1
     except (MeasurementError, OSError) as error:

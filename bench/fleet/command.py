@@ -74,7 +74,7 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
         parser,
         "--path",
         "direct",
-        "of the reads; a proxy needs one more port per follower",
+        "of the reads; a proxy needs two more ports per follower",
         choices=["direct", "router", "haproxy"],
     )
     add_option(parser, "--sessions", 250, "connections per follower")
@@ -91,6 +91,9 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     add_option(
         parser, "--output-directory", PROJECT_DIRECTORY / time.strftime("data/fleet-%Y%m%d-%H%M%S"), "for the records"
     )
+    add_option(parser, "--follower-cpus", 0, "CPUs of a follower, which its readers do not use; 0 shares all")
+    add_setting_list(parser, "--reader-option", "an option of the generators that read")
+    add_setting_list(parser, "--writer-option", "an option of the generator that writes")
     add_setting_list(parser, "--node-option", "an option of every node")
     add_setting_list(parser, "--primary-option", "an option of the primary")
     add_setting_list(parser, "--follower-option", "an option of the followers")

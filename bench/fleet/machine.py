@@ -21,6 +21,7 @@ from bench.machine import MeasurementError, get_boot_time_s
 from bench.machine import Process as Tool
 from bench.settings import Metrics, Options
 from harness.cluster import format_options
+from harness.ports import LOOPBACK
 from harness.process import Process, build_environment
 from harness.store import BUCKET, PREFIX
 
@@ -32,10 +33,13 @@ SAMPLE_TIMEOUT_S = 0.8
 GENERATOR_START_S = 0.22
 NODE_FIELDS = re.compile(
     r"^((?:process_id|process_cpu_ms_total|process_rss_bytes|ready|warm|adoption_backlog|staleness_ms"
-    r"|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
+    r"|checkpoint_id|checkpoints_written_total|cache_\w+_percent|reader_cpu_ms_total|merge_\w+_bytes"
     r"|reads_(?:store_miss_|disk_|peer_)?total"
     r"|store_bytes_\w+|log_bytes_total|peer_\w+|fill_\w+|disk_cache_bytes)):([\d.]+)\r$",
     re.MULTILINE,
+)
+NODE_HISTOGRAMS = re.compile(
+    r"^(read_\w+|disk_read|disk_queue_wait|cpu_queue_wait)_duration:count=\d+,(.*)\r$", re.MULTILINE
 )
 REQUEST_FIELDS = ["count", "failed", "p50_ms", "p99_ms", "p999_ms", "outcomes"]
 
@@ -53,7 +57,18 @@ def fetch_counters(address: str) -> Metrics:
         connection.sendall(b"INFO\r\n")
         if not (header := file.readline()).startswith(b"$"):
             raise ConnectionError(f"{address} answered INFO with {header!r}")
-        return {name: float(value) for name, value in NODE_FIELDS.findall(file.read(int(header[1:])).decode())}
+        text = file.read(int(header[1:])).decode()
+    counters = {name: float(value) for name, value in NODE_FIELDS.findall(text)}
+    for name, items in NODE_HISTOGRAMS.findall(text):
+        counters |= {f"{name}_{key}_total": int(value) for key, value in re.findall(r"(\w+)=(\d+)", items)}
+    return counters
+
+
+def fetch_local_counters(address: str) -> Metrics:
+    counters = fetch_counters(address)
+    if "process_id" in counters:
+        counters["descriptor_count"] = len(list(Path(f"/proc/{counters['process_id']:.0f}/fd").iterdir()))
+    return counters
 
 
 def is_listening(address: str) -> bool:
@@ -109,6 +124,7 @@ class Machine:
         )
         # An existing store needs the caller's credentials instead of the harness's.
         self._environment = build_environment() | (dict(os.environ) if arguments.store else {})
+        self._cpus = sorted(os.sched_getaffinity(0))
         self.is_cancelled = threading.Event()
         self._records_path: Path = arguments.output_directory / f"machine-{self.index}.jsonl"
         if self.get_time() < 0:  # A later start continues after a failure of the machine.
@@ -134,6 +150,14 @@ class Machine:
 
     def get_follower_address(self, follower: int) -> str:
         return self.get_address(self.get_follower_machine(follower), len(self.arguments.hosts) + follower)
+
+    def get_router_metrics_address(self, follower: int) -> str:
+        return f"{LOOPBACK}:{split_address(self.history_address)[1] + 1 + follower}"
+
+    def pin_thread(self, is_follower: bool) -> None:
+        """With --follower-cpus, the calling thread and its children get those CPUs, or all others."""
+        if count := self.arguments.follower_cpus:
+            os.sched_setaffinity(0, self._cpus[-count:] if is_follower else self._cpus[:-count] or self._cpus)
 
     def get_node_address(self, node: NodeName) -> str:
         if node.role == "follower":
@@ -221,5 +245,7 @@ class Machine:
         report = json.loads(text)
         summary = {field: report.get(field) for field in ("passed", "error", "verdict", "send_delay")}
         if name == "reads":
-            self.add_record("minutes", p99_ms=report["read_p99_ms_by_minute"], read_count=report["reads"]["count"])
+            totals = {field: report[field] for field in ("reads", "latest_reads", "first_reads", "send_delay")}
+            minutes = report["read_p99_ms_by_minute"]
+            self.add_record("minutes", p99_ms=minutes, read_count=report["reads"]["count"], **totals)
         self.add_record("check", generator=log_path.stem, **summary)

@@ -70,7 +70,7 @@ def read_records(directory: Path) -> Records:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
     for _, samples in groupby(records["primary"], itemgetter("machine", "process_id")):
         add_published_checkpoint_ids(list(samples))
-    convert_counters_to_increases(records["follower"] + records["primary"] + records["cache"], ("_total",))
+    convert_counters_to_increases([sample for role in (*NODE_ROLES, "router") for sample in records[role]], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
     extend_targets_of_late_starts(records)
     return records
@@ -129,6 +129,10 @@ def find_largest_source_percent(samples: Sequence[Metrics]) -> float | None:
     for sample in samples:
         sent_bytes[get_node_key(sample)] += sample.get("peer_bytes_served_total", 0)
     return divide(100 * max(sent_bytes.values(), default=0), sum(sent_bytes.values()))
+
+
+def find_maximum(samples: Iterable[Metrics], name: str) -> float | None:
+    return max((sample[name] for sample in samples if name in sample), default=None)
 
 
 def find_max_resident_mib(samples: Iterable[Metrics]) -> float | None:
@@ -235,6 +239,12 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
         **describe_latency("targets", list(filter(is_target, select_kind("reads")))),
         "largest_source_percent": find_largest_source_percent(node_samples),
         **{f"{role}_max_resident_mib": find_max_resident_mib(select_kind(role)) for role in NODE_ROLES},
+        "max_descriptor_count": find_maximum(node_samples, "descriptor_count"),
+        "max_merge_backlog_bytes": find_maximum(node_samples, "merge_backlog_bytes"),
+        "max_merge_pending_bytes": find_maximum(node_samples, "merge_pending_bytes"),
+        "max_disk_cache_bytes": find_maximum(node_samples, "disk_cache_bytes"),
+        "store_max_object_count": find_maximum(select_kind("store"), "object_count"),
+        "store_max_stored_bytes": find_maximum(select_kind("store"), "stored_bytes"),
         "others_cpu_us_per_read": divide(
             1000 * sum_field(other_samples, "process_cpu_ms_total"), sum_field(other_samples, "reads_total")
         ),

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import socket
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,10 +21,10 @@ from .machine import (
     SAMPLE_TIMEOUT_S,
     STORE_MACHINE,
     Machine,
-    fetch_counters,
+    fetch_local_counters,
     get_dataset_options,
 )
-from .proxy import run_proxy
+from .proxy import fetch_router_counters, run_proxy
 from .schedule import STANDBY, NodeName, Schedule
 from .servers import record_pack_bytes, run_node, run_store, set_log_members, wait_for_end
 
@@ -56,7 +57,7 @@ def run_writer(machine: Machine) -> None:
     if arguments.check_answers:
         options["history"] = get_history_path(machine, "writes")
     # It outlasts the readers, so that its history has every write that they can have seen.
-    machine.run_generator("writes", options, "writes", machine.schedule.end + 0.5)
+    machine.run_generator("writes", options | dict(arguments.writer_option), "writes", machine.schedule.end + 0.5)
     if arguments.check_answers:
         send_write_history(machine)
 
@@ -87,11 +88,14 @@ def run_readers(machine: Machine, follower: int) -> None:
         "history": get_history_path(machine, f"reads-{follower}") if arguments.check_answers else os.devnull,
     }
     end = events[-1].second if events[-1].action == "terminate" else machine.schedule.end
+    machine.pin_thread(is_follower=False)
     if arguments.network_seconds:
         measure_bare_network(machine, follower)
     with run_proxy(machine, follower) as proxy_options:
         machine.sleep_until(max(events[0].second, -arguments.warmup_seconds) - GENERATOR_START_S)
-        machine.run_generator("reads", options | proxy_options, "reads", end, follower=follower)
+        machine.run_generator(
+            "reads", options | proxy_options | dict(arguments.reader_option), "reads", end, follower=follower
+        )
 
 
 def run_null_server(machine: Machine) -> None:
@@ -130,7 +134,7 @@ def list_tasks(machine: Machine) -> list[Callable[[], None]]:
     tasks: list[Callable[[], None]] = [partial(sample_machine, machine)]
 
     def add_node(node: NodeName) -> None:
-        fetch = partial(fetch_counters, machine.get_node_address(node))
+        fetch = partial(fetch_local_counters, machine.get_node_address(node))
         tasks.append(partial(machine.sample_each_second, node.role, fetch, **{str(node.role): node.number}))
         tasks.append(partial(run_node, machine, node))
 
@@ -150,7 +154,12 @@ def list_tasks(machine: Machine) -> list[Callable[[], None]]:
         tasks.append(partial(run_writer, machine))
         if machine.arguments.log_nodes:
             tasks.append(partial(set_log_members, machine))
-    return tasks + [partial(run_readers, machine, follower) for follower in list_read_followers(machine)]
+    for follower in list_read_followers(machine):
+        tasks.append(partial(run_readers, machine, follower))
+        if machine.arguments.path == "router":
+            fetch = partial(fetch_router_counters, machine.get_router_metrics_address(follower))
+            tasks.append(partial(machine.sample_each_second, "router", fetch, router=follower))
+    return tasks
 
 
 def run_machine(arguments: argparse.Namespace, schedule: Schedule) -> bool:
@@ -164,6 +173,7 @@ def run_machine(arguments: argparse.Namespace, schedule: Schedule) -> bool:
             raise MeasurementError(f"--start-time must be at least {-get_setup_end(arguments)} s in the future")
         machine.add_record(
             "plan",
+            host=socket.gethostname(),
             cpu_count=len(os.sched_getaffinity(0)),
             machine_count=len(arguments.hosts),
             start_time=arguments.start_time,

@@ -128,6 +128,8 @@ def run_node(machine: Machine, name: NodeName) -> None:
         options = (disk_options if has_disk else {}) | get_node_options(machine, name)
         return cluster.spawn_node("primary" if name == PRIMARY else "follower", False, **options)
 
+    if name.role == "follower":
+        machine.pin_thread(is_follower=True)
     events = machine.schedule.list_events(name)
     node: Node | None = None
     with machine.open_cluster(str(name), address) as cluster:

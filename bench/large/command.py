@@ -1,9 +1,11 @@
 """The steps that load a database of terabytes into SeaweedFS and serve it from a fleet. See docs/benchmarking.md."""
 
 import argparse
+import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -91,7 +93,10 @@ def import_rows(layout: Layout) -> bool:
         options = layout.get_dataset_options() | {"store": layout.store_url, "load-only": True, "load-threads": 1}
         options |= {"shard-count": len(storage_machines), "shard-index": storage_machines.index(layout.index)}
         command = [layout.arguments.fstore, "bench", "--setup-timeout", "10m", *format_options(options)]
-        return subprocess.run(command, env=build_environment()).returncode == 0
+        start, exit_status = time.time(), subprocess.run(command, env=build_environment()).returncode
+        record = {"host": socket.gethostname(), "start": start, "end": time.time()}
+        (layout.output_directory / f"import-{layout.index}.jsonl").write_text(json.dumps(record) + "\n")
+        return exit_status == 0
     return True
 
 
@@ -170,6 +175,7 @@ def add_large_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("step", choices=list(STEPS))
     add_option(parser, "--machine", 0, "the index of this machine")
     add_option(parser, "--host-pattern", LOOPBACK, "the name of a machine, with {} for its index")
+    add_option(parser, "--first-host-number", 0, "what the name of machine 0 has in place of its index")
     add_option(parser, "--listen-host", LOOPBACK, "the address on which servers listen, without credentials")
     add_option(parser, "--base-port", 7700, "first of the ports; each machine takes up to six")
     add_option(parser, "--directory", Path("/var/tmp/fstore-large"), "for the volumes, caches and logs; it is kept")

@@ -47,7 +47,7 @@ class Layout:
         self.output_directory: Path = arguments.output_directory
 
     def get_host(self, machine: int) -> str:
-        return str(self.arguments.host_pattern.format(machine))
+        return str(self.arguments.host_pattern.format(self.arguments.first_host_number + machine))
 
     def get_port(self, machine: int, offset: int) -> int:
         """All ports differ, so that the machines can also be processes on one host. Those of the fleet come last."""

@@ -1,8 +1,10 @@
 """The fleet scenario of bench/run.py, on tiny data. No test asserts a latency."""
 
 import json
+import re
+from contextlib import closing
 
-from harness.process import run_program
+from harness.process import Process, run_program
 
 
 def run_scenario(cluster, pytestconfig, scenario, *options):
@@ -52,6 +54,19 @@ def test_every_answer_is_checked_through_faults_of_cache_nodes_and_the_primary(c
         record["generator"] for record in records if record.get("generator", "").endswith(".history")
     )
     assert checked_names == [f"reads-{follower}.history" for follower in range(3)]
+
+
+def test_timeline_shows_the_machines_and_the_waits_of_reads(cluster, pytestconfig):
+    command, output_directory = [pytestconfig.rootpath / "bench/run.py", "timeline"], cluster.directory / "output"
+    with closing(Process([*command, "record", output_directory], cluster.directory / "recorder.log")):
+        options = ["--path", "router", "--reader-option", "latest-percent=50", "--phases", "baseline=5"]
+        run_scenario(cluster, pytestconfig, "full-copies", *options)
+    text = run_program(*command, "summarize", output_directory).stdout
+    assert re.search(r"^## fill: 3 machines; half after \d+ s, 90% after \d+ s", text, re.MULTILINE), text
+    assert "idle_%" in text.partition("## baseline")[2]
+    events_per_100_reads = dict(re.findall(r"^\| (\w+ read\w*) +\| ([\d.]+)", text, re.MULTILINE))
+    assert float(events_per_100_reads["router read"]) == 100
+    assert float(events_per_100_reads["follower read_wait_freshness"]) > 0
 
 
 def test_follower_is_a_target_until_its_late_restart_serves(cluster, pytestconfig):

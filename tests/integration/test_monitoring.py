@@ -83,6 +83,9 @@ def test_metrics_follow_the_activity(cluster):
     assert metrics['fstore_read_duration_seconds_count{path="slow"}'] == 2
     assert metrics['fstore_read_duration_seconds_bucket{path="slow",le="0.05"}'] <= 1
     assert metrics['fstore_read_duration_seconds_sum{path="slow"}'] >= 0.06
+    assert metrics['fstore_read_wait_duration_seconds_count{cause="freshness"}'] == 2
+    assert metrics['fstore_read_wait_duration_seconds_sum{cause="freshness"}'] >= 0.06
+    assert metrics['fstore_read_wait_duration_seconds_count{cause="peer"}'] == 0
     assert (metrics["fstore_primary"], metrics["fstore_tables"], metrics["fstore_reader_threads"]) == (0, 1, 2)
     assert metrics["fstore_applied_position"] == position
     assert 0 < metrics["fstore_reader_cpu_seconds_total"] < metrics["fstore_process_cpu_seconds_total"]

@@ -265,6 +265,15 @@ InfoSection describe_latency(const ServerState& context) {
   };
   add_read_path("fast", sum_histograms(context, &WorkerCounters::fast_read_durations));
   add_read_path("slow", sum_histograms(context, &WorkerCounters::slow_read_durations));
+  for (size_t index = 0; index < kReadWaitNames.size(); ++index) {
+    HistogramCounts counts;
+    for (const WorkerCounters& counters : context.counters) counts += counters.read_waits[index].get_counts();
+    section.add_text(fmt::format("read_wait_{}_duration", kReadWaitNames[index]), format_histogram(counts));
+    section.add_metric({"read_wait_duration_seconds",
+                        "Time for which a read has waited, by cause.",
+                        counts,
+                        {{"cause", std::string(kReadWaitNames[index])}}});
+  }
   section.add_histogram("write_duration", sum_histograms(context, &WorkerCounters::write_durations),
                         "Time from submitting a write to having its reply.");
   return section.take_section();

@@ -20,6 +20,11 @@ inline constexpr std::array<std::string_view, 6> kRefusalCodes = {"BEHIND",  "ST
 inline constexpr std::array<std::string_view, 7> kWriteErrorCodes = {
     "NOTABLE", "EXISTS", "CONFLICT", "READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"};
 
+// What a read can wait for. The last three are the slowest source of its pages.
+enum class ReadWait : uint8_t { kEarlierRequests, kFreshness, kMemory, kDisk, kPeer, kStore };
+inline constexpr std::array<std::string_view, 6> kReadWaitNames = {
+    "earlier_requests", "freshness", "memory", "disk", "peer", "store"};
+
 // Of one thread that serves clients.
 struct alignas(64) WorkerCounters : ReadCounters {
   SampledHistogram fast_read_durations;
@@ -36,6 +41,7 @@ struct alignas(64) WorkerCounters : ReadCounters {
   std::array<Counter, kRefusalCodes.size()> refusals;
   std::array<Counter, kWriteErrorCodes.size()> write_errors;
   DurationHistogram slow_read_durations;
+  std::array<DurationHistogram, kReadWaitNames.size()> read_waits;  // Indexed by ReadWait.
   DurationHistogram write_durations;
 };
 

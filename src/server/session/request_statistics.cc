@@ -3,9 +3,9 @@
 namespace fstore {
 namespace {
 
-std::string_view get_page_source(const PendingRead* read) {
-  if (read != nullptr && read->has_used_tier(PageTier::kStore)) return "store";
-  return read != nullptr && read->has_used_tier(PageTier::kPeer) ? "peer" : "disk";
+ReadWait get_page_source(const PendingRead* read) {
+  if (read != nullptr && read->has_used_tier(PageTier::kStore)) return ReadWait::kStore;
+  return read != nullptr && read->has_used_tier(PageTier::kPeer) ? ReadWait::kPeer : ReadWait::kDisk;
 }
 
 }  // namespace
@@ -25,6 +25,19 @@ void sample_usage(SessionWorker& worker, const FinishedRequest& finished, const 
   worker.usage.add_sample(TenantUsage{std::string(worker.tenants.get_tenant_name(table)), amounts}, cost_bytes);
 }
 
+void record_read_waits(WorkerCounters& counters, const FinishedRequest& finished, TimePoint previous_end_time) {
+  if (!finished.request.is_valid_read()) return;
+  const auto record_wait = [&](ReadWait cause, Duration duration) {
+    if (duration > Duration::zero()) counters.read_waits[static_cast<size_t>(cause)].record_duration(duration);
+  };
+  record_wait(ReadWait::kEarlierRequests, previous_end_time - finished.request.read.arrival_time);
+  if (finished.read == nullptr) return;
+  const ReadWaits& waits = finished.read->get_waits();
+  record_wait(ReadWait::kFreshness, waits.freshness);
+  record_wait(ReadWait::kMemory, waits.memory);
+  record_wait(get_page_source(finished.read), waits.pages);
+}
+
 void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, ClientEntry& client,
                    TimePoint previous_end_time, TimePoint now) {
   const Request& request = finished.request;
@@ -34,7 +47,7 @@ void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, Clien
                  .duration = now - read.arrival_time,
                  .earlier_requests_wait = std::max(previous_end_time - read.arrival_time, Duration::zero()),
                  .waits = finished.read != nullptr ? finished.read->get_waits() : ReadWaits(),
-                 .page_source = get_page_source(finished.read),
+                 .page_source = kReadWaitNames[static_cast<size_t>(get_page_source(finished.read))],
                  .command = request.command->name,
                  .table = std::string(request.get_table()),
                  .client = client.get_identity()};

@@ -1,4 +1,4 @@
-// Passes finished requests to the statistics per tenant and to the slow log.
+// Passes finished requests to the statistics per tenant, the histograms of waits and the slow log.
 #pragma once
 
 #include "server/auth/permissions.h"
@@ -18,7 +18,9 @@ struct FinishedRequest {
 void sample_usage(SessionWorker& worker, const FinishedRequest& finished, const Permissions& permissions,
                   size_t cost_bytes);
 
-// `previous_end_time` is when the session's previous request has finished.
+// For a request that was deferred. `previous_end_time` is when the session's previous request has finished.
+void record_read_waits(WorkerCounters& counters, const FinishedRequest& finished, TimePoint previous_end_time);
+
 void log_slow_read(SessionWorker& worker, const FinishedRequest& finished, ClientEntry& client,
                    TimePoint previous_end_time, TimePoint now);
 

@@ -347,7 +347,9 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
 void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
   if (worker_.reads.turns.is_contended() || reply_bytes >= kTurnBytes) select_flow(turn);
-  record_work(deferred.request, reply_bytes, deferred.read ? &deferred.read->pending : nullptr, turn);
+  PendingRead* read = deferred.read ? &deferred.read->pending : nullptr;
+  record_read_waits(worker_.counters, {deferred.request, read}, request_end_time_);
+  record_work(deferred.request, reply_bytes, read, turn);
   // A large request has reserved the memory of its reply.
   const bool is_large = deferred.request.byte_count > kMaxSmallRequestBytes;
   if (is_large) replies_.get_memory().merge(deferred.memory);
