@@ -80,7 +80,7 @@ def main() -> int:
     parser = argparse.ArgumentParser("bench/run.py", description=__doc__)
     commands = parser.add_subparsers(dest="name", required=True, metavar="SCENARIO")
     for name, scenario in SCENARIOS.items():
-        command = commands.add_parser(name, help=scenario.purpose, description=scenario.purpose)
+        command = commands.add_parser(name, help=scenario.purpose.replace("%", "%%"), description=scenario.purpose)
         add_common_options(command)
         scenario.add_options(command)
         command.set_defaults(**scenario.defaults)

@@ -115,6 +115,7 @@ def describe_requests(report: Metrics) -> Metrics:
         "slow_second_causes": count_slow_seconds(report),
         "checkpoints_per_s": divide(follower["adoptions_total"], report["seconds"]),
         "merge_backlog_bytes": primary.get("merge_backlog_bytes"),
+        "merge_pending_bytes": primary.get("merge_pending_bytes"),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
         "store_written_per_log_byte": divide(primary["store_bytes_written_total"], log_bytes),
         "store_read_per_log_byte": divide(follower["store_bytes_read_total"], log_bytes),

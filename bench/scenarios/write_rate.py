@@ -35,8 +35,9 @@ def measure_intervals(system: System, options: Options, seconds: int) -> Metrics
     for name in FINAL_FIGURES:
         values = [interval[name] for interval in last_third if interval.get(name) is not None]
         metrics[f"final_{name}"] = sum(values) / len(values) if values else None
-    backlogs = [interval["merge_backlog_bytes"] for interval in intervals if interval.get("merge_backlog_bytes")]
-    metrics["backlog_mib_by_interval"] = "/".join(str(size // MIB) for size in backlogs) or None
+    for name in ("merge_backlog", "merge_pending"):
+        sizes = [interval.get(f"{name}_bytes") for interval in intervals]
+        metrics[f"{name}_mib_by_interval"] = "/".join(str(size // MIB) for size in sizes if size is not None) or None
     offered_per_s = int((dict(settings.bench_option) | options)["write-rate"])
     return metrics | {"offered_per_s": offered_per_s, "intervals": intervals}
 
@@ -48,9 +49,10 @@ def measure_write_rate(system: System) -> Phases:
 
 def measure_reads_during_writes(system: System) -> Phases:
     seconds = system.settings.seconds
-    yield "before", measure_intervals(system, NO_WRITES, max(seconds // 3, 2))
+    read_only_seconds = system.settings.read_only_seconds or max(seconds // 3, 2)
+    yield "before", measure_intervals(system, NO_WRITES, read_only_seconds)
     yield "during", measure_intervals(system, {}, seconds)
-    yield "after", measure_intervals(system, NO_WRITES, max(seconds // 3, 2))
+    yield "after", measure_intervals(system, NO_WRITES, read_only_seconds)
 
 
 def measure_sale(system: System) -> Phases:
@@ -70,7 +72,7 @@ def measure_sale(system: System) -> Phases:
 FIGURES = [
     *("offered_per_s", "writes_per_s", "final_writes_per_s", "failed_writes", "write_p99_ms", "p99_ms"),
     *(f"final_{name}" for name in ("checkpoints_per_s", *AMPLIFICATIONS)),
-    "backlog_mib_by_interval",
+    *("merge_backlog_mib_by_interval", "merge_pending_mib_by_interval"),
 ]
 DEFAULTS: Options = {
     "systems": ["fstore", "kvrocks"],
@@ -136,6 +138,7 @@ READS = Scenario(
         memory_mib=0,
         primary_option=[("threads", 4), ("memory-cache", "4GiB")],
     ),
+    lambda parser: add_option(parser, "--read-only-seconds", 0, "before and after the writes; 0 is a third of them"),
 )
 SALE = Scenario(
     "the writes of the busiest merchant step up 50-fold, beside those of the others",

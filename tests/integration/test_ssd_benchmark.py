@@ -41,6 +41,12 @@ def run_benchmark(cluster, pytestconfig, scenario, *options):
     return {(run["system"], run["phase"]): run for run in runs}
 
 
+def test_help_lists_scenarios_whose_purpose_has_a_percent_sign(pytestconfig):
+    result = run_program(pytestconfig.rootpath / "bench/run.py", "--help")
+    assert result.returncode == 0, result.stderr
+    assert "killed at 80% of the fleet's capacity" in " ".join(result.stdout.split())
+
+
 def test_comparison_reports_every_system(cluster, pytestconfig):
     runs = run_benchmark(cluster, pytestconfig, "ssd", "--systems", "null", "fstore", "--phases", "shop")
     assert set(runs) == {("null", "shop"), ("fstore", "shop")}
