@@ -55,7 +55,8 @@ def read_process_ticks() -> Counter[tuple[str, str]]:
             if name in PROGRAMS_WITH_COMMANDS:
                 words = (path / "cmdline").read_text().split("\0")[1:]
                 name += " " + next((word for word in words if not word.startswith("-")), "")
-            ticks[path.name, name] = sum(map(int, fields.split()[11:13]))
+            # The name of a kernel worker ends in its current task, and so changes.
+            ticks[path.name, name.partition("/")[0]] = sum(map(int, fields.split()[11:13]))
     return ticks
 
 

@@ -144,7 +144,7 @@ def describe_reads(records: Records, phase: Metrics) -> str:
         if seconds := [second for second in select_kind(kind) if second["count"]]:
             p50, p99 = (statistics.median(second[name] for second in seconds) for name in ("p50_ms", "p99_ms"))
             count, failed_count = (sum_field(seconds, name) for name in ("count", "failed"))
-            lines.append(f"- {kind}: {count:.0f}, {failed_count:.0f} failed; median second: p50 {p50}, p99 {p99} ms")
+            lines.append(f"- {kind}: {count:.0f}, {failed_count:.0f} failed; median p50 {p50:.3g}, p99 {p99:.3g} ms")
     rows = []
     for role in ("router", "follower"):
         samples = select_kind(role)
