@@ -157,7 +157,7 @@ class Machine:
     def pin_thread(self, is_follower: bool) -> None:
         """With --follower-cpus, the calling thread and its children get those CPUs, or all others."""
         if count := self.arguments.follower_cpus:
-            os.sched_setaffinity(0, self._cpus[-count:] if is_follower else self._cpus[:-count] or self._cpus)
+            os.sched_setaffinity(0, self._cpus[:count] if is_follower else self._cpus[count:] or self._cpus)
 
     def get_node_address(self, node: NodeName) -> str:
         if node.role == "follower":
