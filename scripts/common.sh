@@ -2,6 +2,11 @@
 # Sourced by the other scripts. Changes to the repository root.
 
 set -euo pipefail
+# The comment at the top of each script is its help.
+if [[ ${1:-} =~ ^(-h|--help)$ ]]; then
+  sed -n '/^# shellcheck/q; s/^# //p' "$0"
+  exit
+fi
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 export PATH="$PATH:$PWD/.tools/bin"

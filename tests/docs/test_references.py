@@ -56,6 +56,14 @@ def test_every_subcommand_has_an_example_with_existing_options(binary):
         assert list(find_unknown_options(binary, examples)) == []
 
 
+@pytest.mark.parametrize("name", ["build", "lint", "package", "run", "test"])
+def test_script_prints_its_help_and_runs_nothing(name):
+    path = ROOT / f"scripts/{name}.sh"
+    result = run_program(path, "--help")
+    assert (result.returncode, result.stderr) == (0, "")
+    assert result.stdout.splitlines()[0] == path.read_text().splitlines()[1].removeprefix("# ")
+
+
 @pytest.mark.parametrize("page", PAGES)
 def test_links_have_a_target(page):
     for target, anchor in re.findall(
