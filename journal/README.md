@@ -130,6 +130,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Health](health.md)
 - [Attributing slow seconds](flight-recorder.md)
 - [Configuration and packaging](installation.md)
+- [A newcomer follows the manual](newcomer-test.md)
 - [Access control](access-control.md)
 - [TLS](tls.md)
 - [A standby that follows its source](standby.md)

@@ -36,7 +36,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "fstore maintainers <fstore@example.invalid>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "key-value database on shared object storage")
 set(CPACK_PACKAGE_DESCRIPTION "One primary takes the writes, and any number of followers serve reads over the
-Redis protocol. An S3 bucket is the only durable state.")
+Redis protocol. An S3 bucket holds the database.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_COMPONENTS_ALL runtime debian)
