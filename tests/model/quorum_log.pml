@@ -551,7 +551,10 @@ end_following:
    (!HOLDS(switch_stops_proofs) && N.phase != DEPOSED && G.was_opened && G.owner_term == term))
 #define CONFIRMS_GENERATION(m) (G.state[m] == OPEN && !HAS_FLAG(g, m, PROBED) && COUNT_FLAG(g, PROBED) < 2)
 
-/* During an overlap the root may name either generation, so the primary also asks the members of the new one. */
+/*
+ * During an overlap the root may name either generation, so the primary also asks the members of the new one. A follower
+ * asks only one generation, so the primary then does not report its positions without a proof.
+ */
 #define CONFIRMS_NEW_GENERATION(m)                                                                    \
   (generations[new_generation].state[m] == OPEN && !HAS_FLAG(new_generation, m, PROBED) && COUNT_FLAG(new_generation, PROBED) < 2)
 #define IS_CONFIRMED(g) (COUNT_FLAG(g, PROBED) >= (HOLDS(proof_needs_two_members) -> 2 : 1))

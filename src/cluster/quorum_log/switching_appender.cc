@@ -153,8 +153,9 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
   co_return stored.map([&](const StoredRoot& current) { return current.root.term == next_slot_.term; });
 }
 
+// During an overlap, a successor may have sealed only the new generation.
 std::optional<uint64_t> SwitchingAppender::find_generation_nonce() const {
-  if (!generation_appender_ || pause_time_) return std::nullopt;
+  if (!generation_appender_ || pause_time_ || generation_appender_->find_new_members() != nullptr) return std::nullopt;
   return generation_appender_->get_members().id.nonce;
 }
 

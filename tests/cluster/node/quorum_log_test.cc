@@ -248,6 +248,30 @@ TEST_F(QuorumLogTest, PositionsOfADeposedPrimaryProveNothingToItsFollower) {
   for (size_t count = 0; count < 3; ++count) EXPECT_EQ(run_read(2, {"ROW.GET", "t", "key", "LATEST"}), "STALE");
 }
 
+// The successor seals only the new generation, so two members still report the old one as open.
+TEST_F(QuorumLogTest, OldGenerationOfAnOverlapProvesNothingToAFollower) {
+  Network& network = get_cluster().get_network();
+  put_row("key", "old");
+  wait_for_checkpoint();
+  run_for(2s);
+  inject_fault(0, kPut, kRootKey, kHoldResponse);
+  configure_log_nodes({0, 1, 3});
+  ASSERT_TRUE(run_until(
+      [&] { return std::ranges::count(read_stored_root().generation.members, get_log_node(3).address) > 0; }));
+  for (const size_t index : {0, 2}) {
+    get_store(index).add_fault_rule({});
+    network.block_link(get_node(index).get_address(), get_node(1).get_address());
+    network.block_link(get_node(1).get_address(), get_node(index).get_address());
+  }
+  for (const size_t index : {1, 2}) network.block_link(get_node(1).get_address(), get_log_node(index).address);
+  while (!get_node(1).is_primary()) {
+    run_read(2, {"ROW.GET", "t", "key", "LATEST", "WAIT", "20"});
+    run_for(20ms);
+  }
+  ASSERT_EQ(run_command(1, {"ROW.PUT", "t", "key", "new"}).get_error_code(), "");
+  for (size_t count = 0; count < 3; ++count) EXPECT_EQ(run_read(2, {"ROW.GET", "t", "key", "LATEST"}), "STALE");
+}
+
 TEST_F(QuorumLogTest, ConflictNeedsAProofOfTheTermButNoBatch) {
   put_row("key", "old");
   wait_for_checkpoint();
