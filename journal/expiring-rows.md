@@ -46,9 +46,8 @@ Interior pages with deadlines are not stored as compact indexes in memory. That 
 ## The clock
 
 The first plan took the lower of the wall clock and the store's. That is not safe: deadlines that count from a clock that is behind are too early once it is corrected.
-`LogClock` runs at the monotonic rate, and steps only to a time on which both agree. If they disagree at a takeover, the store decides, unless it is ahead and the
-wall clock is consistent with the log. Then rows expire by the earlier clock and new deadlines count from the later one.
-A store whose clock was wrong could still expire rows early; see [the audit](audit-of-expiry-strings-and-feed.md).
+The next one stepped only to a time on which both agreed, with a rule for each kind of disagreement. It could still expire rows early; see [the audit](audit-of-expiry-strings-and-feed.md), and
+[the design that replaced it](log-clock-range.md).
 
 ## Measurements
 

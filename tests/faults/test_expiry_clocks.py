@@ -33,20 +33,23 @@ def correct_store_clock(gate, client):
         assert client.call("SET", "other", index) == "OK"
 
 
+def get_clock_skew_s(client):
+    return int(client.get_info()["expiry_clock_skew_ms"]) / 1000
+
+
 def test_row_outlives_the_correction_of_a_clock_that_was_behind(cluster):
     gate, primary = start_primary(cluster, -CLOCK_ERROR_S)
     client = primary.connect()
     assert client.call("SET", "cart", "tea", "EX", TIME_TO_LIVE_S) == "OK"
     assert client.call("SET", "short", 1, "PX", 10) == "OK"
-    wait_until(lambda: client.call("GET", "short") is None, "the row with the short duration expires")
+    wait_until(lambda: get_clock_skew_s(client) >= CLOCK_ERROR_S - 1, "INFO reports the store's error")
     correct_store_clock(gate, client)
+    wait_until(lambda: client.call("GET", "short") is None, "the row with the short duration expires")
+    wait_until(lambda: get_clock_skew_s(client) < 1, "INFO reports the correction")
     assert client.call("GET", "cart") == b"tea"
 
 
-@pytest.mark.parametrize(
-    "has_log_time",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="see docs/known-issues.md"))],
-)
+@pytest.mark.parametrize("has_log_time", [False, True])
 def test_row_outlives_a_restart_after_the_clock_was_behind(cluster, has_log_time):
     gate, primary = start_primary(cluster, 0)
     if has_log_time:

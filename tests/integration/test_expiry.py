@@ -206,6 +206,7 @@ def test_purge_erases_expired_rows(cluster):
 
 @pytest.mark.parametrize("offset_s", [86_400, -86_400])
 def test_wrong_wall_clock_expires_no_row(cluster, tmp_path, offset_s):
+    offset_ms = 1000 * offset_s
     set_clock_offset = preload_clock_library(cluster, tmp_path)
     primary = cluster.start_primary()
     client = primary.connect()
@@ -218,7 +219,13 @@ def test_wrong_wall_clock_expires_no_row(cluster, tmp_path, offset_s):
         client = primary.connect()
         client.write("ROW.PUTEX", "t", HOUR_MS, f"after{index}", 1)
         client.write("ROW.PUTEX", "t", 10, "short", 1)
-        wait_until_expired(client, "t", "short")
+        if clock_offset_s <= 0:
+            wait_until_expired(client, "t", "short")
+            continue
+        # The primary cannot tell this from a store whose clock is behind, so new deadlines count from its own clock.
+        wait_until(lambda: abs(primary.get_info()["expiry_clock_skew_ms"] - offset_ms) < 2000, "INFO has the skew")
     keys = client.read_latest("ROW.SCAN", "t", "KEYSONLY")
     assert len(keys) == 6
-    assert all(has_hour_to_live(client, "t", key) for key in keys)
+    for key in keys:
+        delay_ms = offset_ms if key == b"after1" and offset_s > 0 else 0
+        assert HOUR_MS - 60_000 < client.read("ROW.TTL", "t", key).result - delay_ms <= HOUR_MS

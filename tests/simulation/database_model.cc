@@ -277,10 +277,10 @@ DatabaseModel::Rows DatabaseModel::list_visible_rows(TableId table, Position pos
   return rows;
 }
 
-bool DatabaseModel::has_deadlines() const {
-  const auto has_deadline = [](const auto& entry) {
+bool DatabaseModel::has_deadline_before(uint64_t time_ms) const {
+  const auto has_deadline = [&](const auto& entry) {
     const std::optional<StoredRow>& row = entry.second.back().second;
-    return row && row->deadline_ms != kNoDeadlineMs;
+    return row && row->deadline_ms < time_ms;
   };
   return std::ranges::any_of(tables_, [&](const auto& entry) {
     return entry.second.name && std::ranges::any_of(entry.second.rows, has_deadline);

@@ -65,8 +65,8 @@ class DatabaseModel {
   [[nodiscard]] std::vector<std::pair<std::string_view, TableId>> list_tables(Position position) const;
   [[nodiscard]] Rows list_stored_rows(TableId table, Position position) const;
   [[nodiscard]] Rows list_visible_rows(TableId table, Position position) const;
-  // True if a stored row has a deadline at the newest position.
-  [[nodiscard]] bool has_deadlines() const;
+  // True if a stored row has such a deadline at the newest position.
+  [[nodiscard]] bool has_deadline_before(uint64_t time_ms) const;
   [[nodiscard]] bool is_table_written(TableId table, Position after, Position through) const;
   // True if the record at `position` changes a table whose name starts with `prefix`, before or after that record.
   [[nodiscard]] bool changes_tables(Position position, std::string_view prefix) const;

@@ -110,7 +110,6 @@ void FaultInjector::stop_faults() {
   const size_t lost_index = can_lose_node && random_.draw_chance(0.3) ? draw_node() : SIZE_MAX;
   for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
     cluster_.get_node(index).resume();
-    cluster_.get_node(index).set_wall_clock_error({});
     if (MemoryDisk* disk = cluster_.get_node(index).get_disk()) {
       disk->get_behavior() = healthy_disk_behavior_;
       disk->resume();
@@ -126,8 +125,9 @@ void FaultInjector::start_node(size_t index) {
   for (DatabaseCopy& copy : copies_) {
     if (copy.get_node().get_address() == node.get_address()) copy.get_node().crash();
   }
-  // The store's client outlasts the process. Its bound of the store's clock stays true if the offset only grows.
-  clock_offset_ += std::chrono::seconds(random_.draw_integer(0, 1000));
+  // The store's client outlasts the process. Its upper bound of the store's clock stays true if the offset only grows,
+  // and it detects a step that exceeds the duration of any request.
+  clock_offset_ += 100s * random_.draw_integer(0, 10);
   node.start(clock_offset_);
   for (size_t role = 0; role < kExecutorRoleCount; ++role) {
     // The gap between the two phases of adoption is a single yield, so that executor is preempted more often.
@@ -156,18 +156,6 @@ Task<> FaultInjector::interrupt_compactions() {
     const Fault fault = random_.draw_value({&FaultInjector::crash_node, &FaultInjector::pause_node,
                                             &FaultInjector::promote_nodes, &FaultInjector::limit_store_capacity});
     co_await (this->*fault)(*index);
-  }
-}
-
-Task<> FaultInjector::step_wall_clocks() {
-  for (const Duration max_gap = random_.draw_duration(200ms, 5s);;
-       co_await sleep_for(random_.draw_duration(1ms, max_gap))) {
-    const size_t index = workload_.choose_node(/*prefers_primary=*/random_.draw_chance(0.5));
-    const Duration error =
-        random_.draw_value({-1, 0, 1}) * random_.draw_duration(500ms, random_.draw_value<Duration>({10s, 30min}));
-    spdlog::info("fault: the wall clock of node{} is ahead by {} ms", index, to_milliseconds(error));
-    cluster_.get_node(index).set_wall_clock_error(error);
-    if (random_.draw_chance(0.2)) tasks_.spawn(promote_nodes(index));
   }
 }
 

@@ -20,8 +20,6 @@ class FaultInjector {
   void stop_faults();
   // A scripted fault, for after stop_faults().
   Task<> write_after_late_seal();
-  // Called after start_faults().
-  void start_clock_faults() { tasks_.spawn(step_wall_clocks()); }
   // The next checkpoint leaves a compaction unfinished.
   void observe_merge_step() { merge_stepped_.notify_all(); }
   StoreFaults& get_store_faults() { return store_faults_; }
@@ -33,8 +31,9 @@ class FaultInjector {
   // The node's store requests for pages that clients waited for.
   [[nodiscard]] uint64_t get_page_request_count(size_t index) const { return page_request_counts_[index]; }
 
-  // For the faults of log nodes, which include those of nodes.
+  // For the faults of log nodes and clocks, which include those of nodes.
   Task<> crash_node(size_t index);
+  Task<> promote_nodes(size_t index);
   void promote_other_node(size_t excluded_index);
   size_t draw_node();
   Duration draw_fault_duration();
@@ -46,7 +45,6 @@ class FaultInjector {
 
   Task<> run_schedule();
   Task<> interrupt_compactions();
-  Task<> step_wall_clocks();
   Task<> start_node_late(size_t index);
   Task<> drain_node(size_t index);
   Task<> pause_node(size_t index);
@@ -54,7 +52,6 @@ class FaultInjector {
   Task<> partition_network(size_t index);
   Task<> reset_connections(size_t index);
   Task<> corrupt_peer_messages(size_t index);
-  Task<> promote_nodes(size_t index);
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);
   Task<> detach_store_drive(size_t index);

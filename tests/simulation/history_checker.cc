@@ -226,9 +226,9 @@ class HistoryChecker {
     for (size_t index = 0; index < expected.size(); ++index) {
       if (expected[index].expiry.kind != Expiry::Kind::kRelative) continue;
       const TimePoint start_time(std::chrono::milliseconds(actual[index].expiry.ms - expected[index].expiry.ms));
-      const Duration tolerance = store_.get_log_time_tolerance();
-      if (start_time + tolerance >= event.response->arrival_time &&
-          start_time - tolerance <= event.response->reply_time)
+      const ClockTolerances& tolerances = store_.get_clock_tolerances();
+      if (start_time + tolerances.early >= event.response->arrival_time &&
+          start_time - tolerances.late <= event.response->reply_time)
         continue;
       verdict_.report_violation("deadline", "{}; its time to live counts from {}",
                                 event.connection->describe_exchange(*event.exchange), format_time(start_time));

@@ -6,6 +6,7 @@
 
 #include "runtime/base/coverage.h"
 #include "simulation/backup_client.h"
+#include "simulation/clock_faults.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/log_nodes/log_node_check.h"
@@ -22,8 +23,6 @@ constexpr Duration kInspectionInterval = 100ms;
 // A node that was deposed repeatedly waits up to 32 failover timeouts before it takes over again.
 constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kDegradedTimeout = 600s;
-// A wall clock that is this close to the store's is trusted.
-constexpr Duration kWrongClockTolerance = 3s;
 constexpr uint64_t kMaxStepCount = 5'000'000;
 constexpr size_t kMaxTakeoversPerNode = 2;
 constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
@@ -123,10 +122,11 @@ class Simulation {
 
   SimulationResult run() {
     log_options();
+    Scheduler& scheduler = cluster_.get_scheduler();
+    if (has_clock_faults(options_)) scheduler.run_for(kMaxClockError);
     TaskGroup tasks;
     tasks.spawn(inspect_nodes());
     Future<Status> recovery = tasks.spawn(run_phases());
-    Scheduler& scheduler = cluster_.get_scheduler();
     FSTORE_CHECK(scheduler.run_until(
         [&] { return recovery.is_ready() || verdict_.get_violation() || scheduler.get_step_count() > kMaxStepCount; },
         1h));
@@ -146,6 +146,7 @@ class Simulation {
   void observe_branch(std::string_view name) {
     if (name == "garbage collected on a full store") store_.get_history().observe_full_store();
     if (name == "lease released without a log record") store_.allow_lease_release();
+    if (name == "clocks disagree") clock_faults_.observe_disagreement();
     // The checkpoint that is being built has a step that leaves its compaction unfinished.
     if (name == "merge in several steps") {
       unfinished_merge_checkpoint_id_ = store_.get_root().checkpoint.id + 1;
@@ -180,10 +181,7 @@ class Simulation {
     faults_.start_faults();
     if (log_faults_) log_faults_->start_faults();
     if (has_expiry(options_)) workload_.enable_expiry();
-    if (has_clock_faults(options_)) {
-      store_.set_log_time_tolerance(kWrongClockTolerance);
-      faults_.start_clock_faults();
-    }
+    if (has_clock_faults(options_)) clock_faults_.start_faults();
     if (has_routers_) workload_.start_routers();
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
@@ -196,6 +194,7 @@ class Simulation {
     upgrade.cancel_all();
     workload_.stop_clients();
     if (log_faults_) log_faults_->stop_faults();
+    clock_faults_.stop_faults();
     faults_.stop_faults();
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
@@ -477,6 +476,7 @@ class Simulation {
   StoreAuditor store_;
   Workload workload_;
   FaultInjector faults_;
+  ClockFaults clock_faults_{cluster_, workload_, faults_, store_, ~options_.seed};
   MemberAuditor members_{cluster_, store_};
   std::optional<LogNodeFaults> log_faults_;
   BackupClient backups_{cluster_, store_, verdict_, options_.seed};

@@ -28,6 +28,7 @@ constexpr std::array kExpectedBranches = {
     "candidate superseded while sealing",
     "checkpoint held for an export",
     "checkpoint waits for the log",
+    "clocks disagree",
     "compact index decoded",
     "compact index searched",
     "compressed leaf decoded",

@@ -189,7 +189,7 @@ void StoreAuditor::commit_record(const LogRecord& record, const SegmentHeader& h
   const Status status = model_.apply_record(record);
   if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
   if (const TimePoint log_time(std::chrono::milliseconds(model_.get_log_time_ms(model_.get_position())));
-      log_time > get_time() + log_time_tolerance_) {
+      log_time > get_time() + clock_tolerances_.early) {
     verdict_.report_violation("log-time", "{} is {} ms ahead", key, to_milliseconds(log_time - get_time()));
   }
   commit_times_[model_.get_position()] = get_time();
@@ -307,7 +307,9 @@ void StoreAuditor::observe_deletion(const std::string& key) {
 std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) const {
   if (root_.checkpoint.point.position != model_.get_position()) return "the log after the newest checkpoint";
   if (!model_.list_leases(model_.get_position()).empty()) return "a lease";
-  if (model_.has_deadlines()) return "a row with a deadline";
+  // Only a clock that was ahead gives a row a later deadline.
+  if (model_.has_deadline_before(to_milliseconds((get_time() + 1min).time_since_epoch())))
+    return "a row with a deadline";
   const Catalog& catalog = checkpoints_.get_catalog();
   if (!catalog.unreleased_subtrees.empty()) return "the pages of a dropped table";
   uint64_t total_bytes = 0;

@@ -18,6 +18,15 @@ struct GenerationName {
   auto operator<=>(const GenerationName&) const = default;
 };
 
+inline constexpr Duration kTimeRoundingError = 2ms;
+
+struct ClockTolerances {
+  // The log time may be this far ahead of the true time, and a time to live may start this long before its write.
+  Duration early = kTimeRoundingError;
+  // A time to live may start this long after its write.
+  Duration late = kTimeRoundingError;
+};
+
 // Observes every change of the bucket. It derives the committed log, which is the truth for all other checks: a
 // segment is committed at the instant when it and all earlier ones exist, unless its batches have committed on log
 // nodes before. It also checks each root and each deletion.
@@ -57,9 +66,8 @@ class StoreAuditor {
   [[nodiscard]] bool may_be_released(LeaseId lease) const { return released_leases_.contains(lease); }
   // Those of the first checkpoint that knew `lease`. Null until there is one.
   [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
-  // How far the log time may be from the true time.
-  [[nodiscard]] Duration get_log_time_tolerance() const { return log_time_tolerance_; }
-  void set_log_time_tolerance(Duration tolerance) { log_time_tolerance_ = tolerance; }
+  [[nodiscard]] const ClockTolerances& get_clock_tolerances() const { return clock_tolerances_; }
+  ClockTolerances& get_clock_tolerances() { return clock_tolerances_; }
   // Of all tables in the newest checkpoint.
   [[nodiscard]] size_t count_runs() const;
   // Of the primary of the term before the root's.
@@ -99,7 +107,7 @@ class StoreAuditor {
   std::map<Position, uint64_t> record_hashes_;
   std::map<Position, TimePoint> commit_times_;
   std::map<Position, uint64_t> send_times_ms_;
-  Duration log_time_tolerance_ = 2ms;
+  ClockTolerances clock_tolerances_;
   LeaseId last_stored_lease_ = 0;
   std::set<LeaseId> releasable_leases_;
   std::set<LeaseId> released_leases_;

@@ -27,7 +27,8 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
   const auto found = objects_.find(request.key);
   if (found == objects_.end()) return make_error(ErrorCode::kNotFound, "object {} does not exist", request.key);
   StoredObject object = found->second;
-  object.response_time_ms = executor_.get_wall_time_ms();
+  const uint64_t date_ms = executor_.get_wall_time_ms() + to_milliseconds(date_error_.load());
+  object.response_time_ms = date_ms - date_ms % kStoreTimeResolutionMs;
   if (!request.range && object.body->size() > request.max_byte_count) {
     return make_error(ErrorCode::kInvalidArgument, "the {} bytes of object {} exceed max_byte_count {}",
                       object.body->size(), request.key, request.max_byte_count);

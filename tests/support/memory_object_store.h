@@ -35,6 +35,8 @@ class MemoryBucket {
   [[nodiscard]] const std::string& get_location() const { return location_; }
   // A put fails with kStoreFull unless its body fits beside all objects, including one that it replaces.
   void set_capacity(size_t byte_count) { capacity_bytes_ = byte_count; }
+  // Shifts the `Date` of responses, but not the modification times.
+  void set_date_error(Duration error) { date_error_ = error; }
   [[nodiscard]] size_t get_stored_bytes() const { return stored_bytes_; }
 
   [[nodiscard]] Result<StoredObject> get_object(const GetRequest& request) const;
@@ -55,6 +57,7 @@ class MemoryBucket {
   std::string location_;
   std::atomic<size_t> capacity_bytes_ = std::numeric_limits<size_t>::max();
   std::atomic<size_t> stored_bytes_ = 0;
+  std::atomic<Duration> date_error_{};
   mutable std::mutex mutex_;
   std::map<std::string, StoredObject> objects_;  // Guarded by mutex_.
 };

@@ -1,78 +1,50 @@
 #include "cluster/primary/log_clock.h"
 
 #include "runtime/base/coverage.h"
-#include "storage/object_store/object_store.h"
 
 namespace fstore {
 namespace {
 
 using std::chrono::milliseconds;
 
-// Two clocks agree if they are this close. A smaller error of the log clock is corrected by its rate.
-constexpr uint64_t kToleranceMs = 2000;
-// The rate differs from that of the monotonic clock by at most this fraction, as in NTP.
-constexpr int kSlewDivisor = 2000;
+// If both clocks are further ahead than this, the monotonic clock has missed a suspension of the machine.
+constexpr Duration kMinStep = 2s;
+// The monotonic clock drifts by at most this fraction, as in NTP.
+constexpr int kDriftDivisor = 2000;
+// In the year 2191. A later time could overflow a Duration.
+constexpr uint64_t kMaxReadingMs = 7'000'000'000'000;
 
-std::optional<uint64_t> find_agreed_time_ms(const ClockReadings& readings) {
-  if (!readings.min_store_ms || readings.wall_ms + kToleranceMs < *readings.min_store_ms ||
-      readings.wall_ms > *readings.min_store_ms + kStoreTimeResolutionMs + kToleranceMs) {
-    return std::nullopt;
+// The store's clock is only known to about a second, so the wall clock counts as right if it is proven to be that close
+// and may be equal.
+TimeRange combine_readings(uint64_t wall_ms, const std::optional<TimeRange>& store) {
+  if (!store || (store->min_ms <= wall_ms && wall_ms <= store->max_ms &&
+                 std::max(wall_ms - store->min_ms, store->max_ms - wall_ms) <= kStoreTimeResolutionMs)) {
+    return {wall_ms, wall_ms};
   }
-  return std::min(readings.wall_ms, std::max(readings.max_store_ms, *readings.min_store_ms));
+  record_rare_branch("clocks disagree");
+  return {std::min(wall_ms, store->min_ms), std::max(wall_ms, store->max_ms)};
 }
 
 }  // namespace
 
 WriteTime LogClock::read_time(const ClockReadings& readings) {
-  const std::optional<uint64_t> agreed_ms = find_agreed_time_ms(readings);
-  if (!last_reading_time_ || (!is_in_use_ && (agreed_ms || !is_confirmed_))) {
-    start_clock(readings);
-  } else {
-    advance_clock(readings.time - *last_reading_time_, agreed_ms);
+  const TimeRange measured = combine_readings(readings.wall_ms, readings.store);
+  const Duration measured_min = milliseconds(std::min(measured.min_ms, kMaxReadingMs));
+  const Duration measured_max = milliseconds(std::min(measured.max_ms, kMaxReadingMs));
+  Duration lower_bound = min_time_;
+  Duration upper_bound = Duration::max();
+  if (!is_in_use_ && measured_min == measured_max) {
+    lower_bound = {};
+  } else if (last_reading_time_) {
+    const Duration elapsed = readings.time - *last_reading_time_;
+    lower_bound += elapsed - elapsed / kDriftDivisor;
+    upper_bound = max_time_ + elapsed + elapsed / kDriftDivisor;
+    if (measured_min > upper_bound + kMinStep) upper_bound = Duration::max();
   }
   last_reading_time_ = readings.time;
-  may_be_behind_ = may_be_behind_ && !agreed_ms;
-  const auto time_ms = static_cast<uint64_t>(to_milliseconds(time_));
-  if (agreed_ms && std::max(*agreed_ms, time_ms) - std::min(*agreed_ms, time_ms) <= kToleranceMs) {
-    is_confirmed_ = true;
-    max_unconfirmed_deadline_ms_ = 0;
-  }
-  // Whichever clock is right, a row then expires no earlier than its client has asked for.
-  uint64_t later_ms = is_confirmed_ ? 0 : agreed_ms.value_or(0);
-  if (may_be_behind_) later_ms = is_store_behind_ ? readings.wall_ms : readings.min_store_ms.value_or(0);
-  uses_later_clock_ = later_ms > time_ms;
-  return {time_ms, std::max(time_ms, later_ms)};
-}
-
-void LogClock::note_deadlines(const LogRecord& record) {
-  if (is_confirmed_ || uses_later_clock_) return;
-  for (const Operation& operation : record) {
-    if (operation.deadline_ms != kNoDeadlineMs)
-      max_unconfirmed_deadline_ms_ = std::max(max_unconfirmed_deadline_ms_, operation.deadline_ms);
-  }
-}
-
-void LogClock::start_clock(const ClockReadings& readings) {
-  const Duration log_time = is_in_use_ ? time_ : Duration();
-  const uint64_t store_ms = readings.min_store_ms.value_or(readings.wall_ms);
-  const std::optional<uint64_t> agreed_ms = find_agreed_time_ms(readings);
-  const auto is_before_log = [&](uint64_t time_ms) { return milliseconds(time_ms + kToleranceMs) < log_time; };
-  // The store's time counts, unless it is before the log or could expire rows that a plausible wall clock would not.
-  is_store_behind_ = is_before_log(store_ms + kStoreTimeResolutionMs);
-  may_be_behind_ = !agreed_ms && !is_before_log(readings.wall_ms) && (readings.wall_ms < store_ms || is_store_behind_);
-  const uint64_t start_ms = agreed_ms.value_or(may_be_behind_ ? std::min(readings.wall_ms, store_ms) : store_ms);
-  time_ = std::max<Duration>(log_time, milliseconds(start_ms));
-}
-
-void LogClock::advance_clock(Duration elapsed, std::optional<uint64_t> agreed_ms) {
-  time_ += elapsed;
-  const Duration lag = agreed_ms ? milliseconds(*agreed_ms) - time_ : Duration();
-  if (lag > milliseconds(kToleranceMs) && has_expired(max_unconfirmed_deadline_ms_, to_milliseconds(time_))) {
-    record_rare_branch("log clock stepped");
-    time_ += lag;
-  } else {
-    time_ += std::clamp(lag, -elapsed / kSlewDivisor, elapsed / kSlewDivisor);
-  }
+  min_time_ = std::clamp(measured_min, lower_bound, upper_bound);
+  max_time_ = std::clamp(measured_max, lower_bound, upper_bound);
+  return {static_cast<uint64_t>(to_milliseconds(min_time_)), static_cast<uint64_t>(to_milliseconds(max_time_))};
 }
 
 }  // namespace fstore

@@ -4,44 +4,39 @@
 
 #include "cluster/primary/write_time.h"
 #include "runtime/base/executor.h"
-#include "storage/format/log_segment.h"
+#include "storage/object_store/date_tracker.h"
 
 namespace fstore {
 
-// Simultaneous readings. All `_ms` values are Unix times.
+// Simultaneous readings.
 struct ClockReadings {
   TimePoint time;
   uint64_t wall_ms = 0;
-  std::optional<uint64_t> min_store_ms;  // See ObjectStore::find_min_clock_time_ms().
-  uint64_t max_store_ms = UINT64_MAX;    // See ObjectStore::get_max_clock_time_ms().
+  std::optional<TimeRange> store;
 };
 
-// A primary's source of log time. A clock that is ahead expires rows early. So does one that is behind, because the
-// deadlines that count from it are too early once it is corrected. This one therefore runs at the rate of the monotonic
-// clock, never runs backward, and steps forward only to a time on which the wall clock and the store agree.
+// A primary's source of log time. It keeps a range that contains the true time if the wall clock or the store's clock
+// is right. Rows expire by the start of that range, and new deadlines count from its end. So no row expires early, even
+// under a later primary, and the width of the range is the delay of an expiry. If the clocks agree, the width is 0.
+//
+// The range advances with the monotonic clock. Readings narrow it at once, but move it only as fast as a clock drifts,
+// unless both clocks are far ahead of it.
 class LogClock {
  public:
   // `log_time_ms` is that of the end of the log.
   explicit LogClock(uint64_t log_time_ms)
-      : is_in_use_(log_time_ms > 0), time_(std::chrono::milliseconds(log_time_ms)) {}
+      : is_in_use_(log_time_ms > 0), min_time_(std::chrono::milliseconds(log_time_ms)) {}
 
   WriteTime read_time(const ClockReadings& readings);
   // Called when a record has the time. Until then no deadline depends on the clock, so it may run backward.
   void mark_in_use() { is_in_use_ = true; }
-  // Called for each record with deadlines. If they count from an unconfirmed time, no step passes them.
-  void note_deadlines(const LogRecord& record);
+  [[nodiscard]] Duration get_uncertainty() const { return max_time_ - min_time_; }
 
  private:
-  void start_clock(const ClockReadings& readings);
-  void advance_clock(Duration elapsed, std::optional<uint64_t> agreed_ms);
-
   bool is_in_use_;
-  bool is_confirmed_ = false;      // The wall clock and the store have agreed on `time_`.
-  bool may_be_behind_ = false;     // It has started at the earlier of the two clocks, which have not agreed since.
-  bool is_store_behind_ = false;   // At that start, the store's clock was before the log time.
-  bool uses_later_clock_ = false;  // The last reading has counted deadlines from a time after `time_`.
-  uint64_t max_unconfirmed_deadline_ms_ = 0;
-  Duration time_;  // Since the Unix epoch.
+  // Both are since the Unix epoch, as of `last_reading_time_`.
+  Duration min_time_;
+  Duration max_time_ = min_time_;
   std::optional<TimePoint> last_reading_time_;
 };
 

@@ -44,7 +44,7 @@ RowExpirer::RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWr
 
 RowExpirer::~RowExpirer() {
   ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
-  statistics.table_count = statistics.sweep_lag_ms = 0;
+  statistics.table_count = statistics.sweep_lag_ms = statistics.clock_skew_ms = 0;
 }
 
 void RowExpirer::submit_purge_request(const PurgeRequest& request, Promise<PurgeReply> reply) {
@@ -85,6 +85,8 @@ Task<> RowExpirer::watch_deadlines() {
     ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
     statistics.table_count = deadlines_.get_table_count();
     statistics.sweep_lag_ms = time_ms - std::min(time_ms, deadlines_.get_min_deadline_ms());
+    statistics.clock_skew_ms =
+        statistics.table_count > 0 ? to_milliseconds(sequencer_.get_clock().get_uncertainty()) : 0;
     if (!can_append_()) continue;
     while (const std::optional<TableId> table = deadlines_.begin_sweep(time_ms)) sweeps_.push_back({{*table}});
     while (!sweeps_.empty() && workers_.get_task_count() < kMaxWorkerCount) workers_.spawn(run_sweeps());

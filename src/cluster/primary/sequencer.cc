@@ -298,7 +298,6 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
       if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
     sequenced.has_deadlines = resolved->has_deadlines;
-    if (sequenced.has_deadlines) clock_.note_deadlines(sequenced.record);
     if (sequenced.has_deadlines || sequenced.names)
       deadlines_.note_sequenced_record(sequenced.record, sequenced.has_deadlines);
     if (!sequenced.record.empty()) {
@@ -327,8 +326,7 @@ Position Sequencer::append_record(const LogRecord& record) {
 
 uint64_t Sequencer::update_time() {
   const TimePoint now = get_current_time();
-  const WriteTime time = clock_.read_time(
-      {now, get_wall_time_ms(), replica_.store.find_min_clock_time_ms(now), replica_.store.get_max_clock_time_ms(now)});
+  const WriteTime time = clock_.read_time({now, get_wall_time_ms(), replica_.store.get_dates().find_range(now)});
   // Before the first deadline, the clock may run backward, and no row can expire.
   schema_.time =
       time_ = {is_log_time_held_ && logged_time_ms_ > 0 ? time_.log_time_ms : time.log_time_ms, time.clock_ms};

@@ -66,6 +66,7 @@ class Sequencer {
   DeadlineTracker& get_deadlines() { return deadlines_; }
   // Reads the clock, and returns the log time of the next record.
   uint64_t update_time();
+  [[nodiscard]] const LogClock& get_clock() const { return clock_; }
   [[nodiscard]] uint64_t get_logged_time_ms() const { return logged_time_ms_; }
   // Appends a record that only sets that time, unless one of the expirer's is uncommitted.
   void advance_log_time();

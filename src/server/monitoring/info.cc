@@ -469,6 +469,9 @@ InfoSection describe_expiry(const ExpiryStatistics& statistics) {
                      "Tables that may have rows with deadlines; 0 on a follower.");
   section.add_duration("expiry_sweep_lag_ms", std::chrono::milliseconds(statistics.sweep_lag_ms),
                        "How long ago the oldest row that still takes space may have expired; 0 on a follower.");
+  section.add_duration(
+      "expiry_clock_skew_ms", std::chrono::milliseconds(statistics.clock_skew_ms),
+      "How much later new rows expire because the wall clock and the store's clock disagree; 0 on a follower.");
   return section.take_section();
 }
 

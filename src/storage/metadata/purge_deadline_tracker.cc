@@ -71,7 +71,7 @@ Task<Status> PurgeDeadlineTracker::set_deadlines(const PurgeDeadlines& deadlines
   const TimePoint now = get_current_time();
   const std::optional<uint64_t> reported_time_ms =
       time_source == TimeSource::kDateHeader ? root->response_time_ms : root->modification_time_ms;
-  const uint64_t store_time_ms = std::min(reported_time_ms.value_or(0), store_.get_max_clock_time_ms(now));
+  const uint64_t store_time_ms = std::min(reported_time_ms.value_or(0), store_.get_dates().get_max_time_ms(now));
   constexpr auto kMaxAge = std::chrono::duration_cast<std::chrono::milliseconds>(kMaxHistoryWindow);
   start_times_.clear();
   for (const PurgeDeadline& deadline : deadlines.entries) {

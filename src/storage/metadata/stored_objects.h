@@ -26,7 +26,7 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
       if constexpr (std::same_as<T, Root>) {
         store.bind_database(object->database_id, object->key_namespace);
         if (stored->response_time_ms)
-          store.record_response_time(*stored->response_time_ms, request_time, get_current_time() - request_time);
+          store.get_dates().record_date(*stored->response_time_ms, request_time, get_current_time());
       }
       co_return object;
     }

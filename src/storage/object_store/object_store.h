@@ -16,6 +16,7 @@
 #include "runtime/base/result.h"
 #include "runtime/base/task.h"
 #include "runtime/metrics/duration_histogram.h"
+#include "storage/object_store/date_tracker.h"
 #include "storage/object_store/key_namespace.h"
 
 namespace fstore {
@@ -63,9 +64,6 @@ struct DeleteRequest {
   std::optional<TimePoint> expiry_time;
   std::optional<std::string> version_id;  // Deletes this version of the object permanently.
 };
-
-// S3 truncates its times to seconds.
-inline constexpr uint64_t kStoreTimeResolutionMs = 1000;
 
 struct StoredObject {
   SharedBytes body;  // Not verified: the caller checks its own checksum.
@@ -169,12 +167,8 @@ class ObjectStore {
   void set_key_namespace(KeyNamespace key_namespace) { key_namespace_id_ = key_namespace.id; }
   [[nodiscard]] KeyNamespace get_key_namespace() const { return {key_namespace_id_}; }
 
-  // Records the `Date` of the response to a request that started at `request_time` and took `duration`.
-  void record_response_time(uint64_t response_time_ms, TimePoint request_time, Duration duration = {});
-  // An upper bound of the store's clock at `time`, without the forward steps since the first recorded response.
-  [[nodiscard]] uint64_t get_max_clock_time_ms(TimePoint time) const;
-  // A lower bound of the store's clock at `time`, from the last fast response. It is usually within a second.
-  [[nodiscard]] std::optional<uint64_t> find_min_clock_time_ms(TimePoint time) const;
+  // Has the `Date` of each response that delivered the root.
+  DateTracker& get_dates() { return dates_; }
 
  private:
   friend Task<Status> visit_pages(ObjectStore& store, ListRequest request,
@@ -185,8 +179,7 @@ class ObjectStore {
   mutable Mutex binding_mutex_;
   std::optional<uint64_t> database_id_ ABSL_GUARDED_BY(binding_mutex_);
   std::atomic<uint64_t> key_namespace_id_ = 0;
-  std::atomic<int64_t> min_clock_offset_ms_ = INT64_MAX;  // The store's clock minus the monotonic clock.
-  std::atomic<int64_t> last_clock_offset_ms_ = INT64_MAX;
+  DateTracker dates_;
 };
 
 }  // namespace fstore

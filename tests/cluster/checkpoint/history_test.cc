@@ -217,8 +217,8 @@ TEST_F(HistoryTest, ResponseTimeInThePastDoesNotKeepTheStoreFull) {
   options_.node.primary.checkpoint.kept_checkpoint_interval = kWindow;
   start_cluster();
   overwrite_table(2s);
-  get_store(0).record_response_time(1, get_time());
-  get_store(1).record_response_time(1, get_time());
+  get_store(0).get_dates().record_date(1, get_time(), get_time());
+  get_store(1).get_dates().record_date(1, get_time(), get_time());
   wait_for_collection();
   get_bucket().set_capacity(0);
   send_command(0, {"ROW.PUT", "t", "k", "1"});
