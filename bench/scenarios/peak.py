@@ -21,6 +21,9 @@ PEAK_WORKLOAD: Options = {
     "recent-write-percent": 45,
     "write-connections": 64,
 }
+# Two surviving followers get the peak workload's rates. Replies are in order, so a read that needs no proof is
+# independent of a failover only on a connection without reads that need one.
+FAULT_WORKLOAD: Options = {"read-rate": 53_333, "connection-rate": 1333, "options-by-session": True}
 FAULT_NAMES = ["none", "paused", "killed", "rolling", "primary-killed", "primary-paused", "empty"]
 
 
@@ -38,7 +41,12 @@ def measure_peak(system: System) -> Phases:
 def measure_faults(system: System) -> Phases:
     names, options = system.settings.faults, {"route-writes": "router" in system.path_parts}
     report, points = run_with_faults(require_fstore(system), options, names, system.settings.seconds)
-    yield from ((name, describe_points(report, points[name])) for name in names)
+    for name in names:
+        metrics = {
+            "failed_plain_reads": sum(point["failed_plain_reads"] for point in points[name]),
+            "worst_second_plain_p99_ms": max(point["plain_read_p99_ms"] for point in points[name]),
+        }
+        yield name, metrics | describe_points(report, points[name])
 
 
 def measure_contended_row(system: System) -> Phases:
@@ -82,7 +90,10 @@ PEAK = Scenario(
 FAULTS = Scenario(
     "the peak workload through the router, while a follower or the primary fails, for --seconds each",
     measure_faults,
-    ["failed_reads", "worst_second_p99_ms", "median_second_p99_ms", "worst_second_steal_percent"],
+    [
+        *("failed_reads", "worst_second_p99_ms", "median_second_p99_ms"),
+        *("failed_plain_reads", "worst_second_plain_p99_ms", "worst_second_steal_percent"),
+    ],
     PEAK.defaults
     | {
         "systems": ["fstore"],
@@ -90,8 +101,7 @@ FAULTS = Scenario(
         "followers": 3,
         "promotable_count": 1,
         "seconds": 5,
-        # Two surviving followers then get the peak workload's rates.
-        "bench_option": list((PEAK_WORKLOAD | {"read-rate": 53_333, "connection-rate": 1333}).items()),
+        "bench_option": list((PEAK_WORKLOAD | FAULT_WORKLOAD).items()),
         "follower_option": [("drain-period", "1s")],
     },
     lambda parser: add_option(parser, "--faults", FAULT_NAMES, "in order", nargs="+", choices=FAULT_NAMES),

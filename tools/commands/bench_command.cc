@@ -161,6 +161,8 @@ void add_read_options(CLI::App& group, bench::Options& options) {
   add_percent_option(group, "--recent-read-percent", options.recent_read_percent, "Reads that favor the newest rows");
   add_percent_option(group, "--maxstale-percent", options.max_staleness_percent, "Reads with MAXSTALE");
   add_percent_option(group, "--latest-percent", options.latest_percent, "Reads with LATEST");
+  group.add_flag("--options-by-session", options.has_options_by_session,
+                 "Those two are percentages of the sessions, all of whose reads have the option");
   add_number_option(group, "--maxstale-ms", options.max_staleness_ms, "The MAXSTALE bound", 0, kMaxCount);
   add_number_option(group, "--scan-rows", options.scan_row_count, "Rows per scan", 1, 100'000);
   add_number_option(group, "--mget-keys", options.multi_get_key_count, "Keys per multi-get", 1, 100'000);
@@ -323,6 +325,8 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command.option_defaults()->group("Options");
   const auto client_options = std::make_shared<client::ClientOptions>();
   add_client_options(command, *client_options);
+  command.add_option("--tls-groups", client_options->tls_groups,
+                     "The key exchange groups to offer, such as X25519, if not those of the system");
   add_null_server_command(command, exit_code);
   add_delay_proxy_command(command, exit_code);
   command.callback([options, client_options, &command, &exit_code] {

@@ -63,6 +63,7 @@ struct Options {
   double recent_read_percent = 20;
   double max_staleness_percent = 20;
   double latest_percent = 0;
+  bool has_options_by_session = false;
   uint32_t max_staleness_ms = 1000;
   uint32_t scan_row_count = 20;
   uint32_t multi_get_key_count = 10;

@@ -1,6 +1,8 @@
 #include "tools/load_generator/reader.h"
 
+#include <cmath>
 #include <deque>
+#include <numbers>
 #include <numeric>
 
 #include "tools/load_generator/channel.h"
@@ -75,9 +77,13 @@ void draw_read(const Context& context, Random& random, Read& read) {
   }
 
   if (read.traffic == Traffic::kNewConnection) return;
-  if (random.draw_with_percent(is_roaming ? kRoamingLatestPercent : options.latest_percent)) {
+  // The multiples of the golden ratio are spread evenly over any range of sessions.
+  const double option_percent =
+      100 * (options.has_options_by_session ? std::fmod(read.session * std::numbers::phi, 1) : random.draw_fraction());
+  const double latest_percent = is_roaming ? kRoamingLatestPercent : options.latest_percent;
+  if (option_percent < latest_percent) {
     read.is_latest = true;
-  } else if (random.draw_with_percent(options.max_staleness_percent)) {
+  } else if (option_percent < latest_percent + options.max_staleness_percent * (1 - latest_percent / 100)) {
     read.max_staleness_ms = options.max_staleness_ms;
   }
 }

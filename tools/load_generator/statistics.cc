@@ -103,7 +103,8 @@ void Statistics::add_event(const history::Event& event) {
     if (read->traffic == Traffic::kVerification || read->traffic == Traffic::kLoad) return;
     get_bucket(read->receive_time)
         .reads.push_back({read->intended_time, read->receive_time, read->position, read->node, read->outcome,
-                          read->traffic, read->is_latest, hot_rows_.record_read(*read)});
+                          read->traffic, read->is_latest, hot_rows_.record_read(*read),
+                          read->max_staleness_ms.has_value()});
     if (!is_shop_read(read->traffic)) return;
     if (is_measured(read->intended_time)) send_delay_.record_duration(read->send_time - read->intended_time);
     detect_adoption(*read);
@@ -176,6 +177,9 @@ void Statistics::count_read(const ReadSample& read) {
 
   Node& node = nodes_[read.node];
   current_reads_.record_request(read.outcome, elapsed, timeout);
+  if (read.traffic == Traffic::kShop && !read.is_latest && !read.has_max_staleness) {
+    current_plain_reads_.record_request(read.outcome, elapsed, timeout);
+  }
   if (context_.options.report_interval_seconds > 0) interval_.reads.record_request(read.outcome, elapsed, timeout);
   node.current_reads.record_request(read.outcome, elapsed, timeout);
   for (; !node.unseen_writes.empty() && node.unseen_writes.front().position <= read.position;
@@ -229,6 +233,8 @@ void Statistics::finish_second() {
   }
   json::object point = describe_second(std::exchange(current_reads_, {}), std::exchange(current_lag_, {}));
   point["second"] = second;
+  point["failed_plain_reads"] = current_plain_reads_.count_failures();
+  point["plain_read_p99_ms"] = convert_to_ms(std::exchange(current_plain_reads_, {}).latency.get_percentile(99));
   point["writes"] = current_writes_.latency.get_count();
   point["failed_writes"] = current_writes_.count_failures();
   point["write_p99_ms"] = convert_to_ms(std::exchange(current_writes_, {}).latency.get_percentile(99));

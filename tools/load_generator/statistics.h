@@ -49,6 +49,7 @@ class Statistics {
     history::Traffic traffic = history::Traffic::kShop;
     bool is_latest = false;
     bool is_cached = false;
+    bool has_max_staleness = false;
   };
 
   struct Bucket {
@@ -107,6 +108,7 @@ class Statistics {
   HotRowDetector hot_rows_;
   RequestStatistics schema_changes_;
   RequestStatistics current_reads_;
+  RequestStatistics current_plain_reads_;  // On open connections, without LATEST or MAXSTALE.
   RequestStatistics current_writes_;
   Interval interval_;
   Histogram adoption_latency_;

@@ -39,6 +39,11 @@ Result<Connector> Connector::create(const ClientOptions& options) {
   if (options.uses_tls || !options.tls_ca_path.empty()) {
     const Result<TlsContext> context = TlsContext::create_for_client(options.tls_ca_path);
     FSTORE_RETURN_IF_ERROR(context);
+    if (!options.tls_groups.empty() &&
+        SSL_CTX_set1_groups_list(context->get_handle(), options.tls_groups.c_str()) != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid --tls-groups {}: {}", options.tls_groups,
+                        take_openssl_error());
+    }
     connector.tls_context_ = std::make_shared<TlsContext>(*context);
   }
   return connector;

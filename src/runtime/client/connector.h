@@ -12,7 +12,8 @@ struct ClientOptions {
   std::string user;           // Empty selects "default" if there is a password, and otherwise no authentication.
   std::string password_path;  // Empty selects the variable FSTORE_PASSWORD.
   bool uses_tls = false;
-  std::string tls_ca_path;  // Implies uses_tls. Empty selects the system's certificates.
+  std::string tls_ca_path;   // Implies uses_tls. Empty selects the system's certificates.
+  std::string tls_groups{};  // The key exchange groups to offer, in OpenSSL's syntax. Empty selects the system's.
 };
 
 // The credentials and TLS settings of connections to nodes. Immutable and thread-safe. The default has neither.
