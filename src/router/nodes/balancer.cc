@@ -58,7 +58,7 @@ Rank get_rank(const Backend& node, const std::string& zone, Duration min_stalene
 }
 
 void scale_weight(Backend& node, double factor) {
-  node.weight = std::clamp(node.weight * factor, kMinWeight, node.max_weight);
+  node.weight = std::clamp(node.weight * factor, kMinWeight * node.max_weight, node.max_weight);
 }
 
 double get_growth_factor(Duration elapsed_time, Duration growth_time) {
@@ -153,7 +153,7 @@ Backend* Balancer::find_least_loaded_node(Rank rank) const {
   Backend* best = nullptr;
   for (Backend* node : usable_) {
     if (node->rank != rank || node->is_at_limit() || node->is_silent) continue;
-    if (rank != best_rank_ && !is_local(*node, options_.zone)) continue;
+    if (rank != best_rank_ && (!is_local(*node, options_.zone) || node->is_too_slow_as_spare())) continue;
     if (best == nullptr || get_load(*node) < get_load(*best)) best = node;
   }
   return best;

@@ -14,47 +14,47 @@ namespace fstore::router {
 // it is that of the network or the store, and a limit would only lower the throughput.
 class ConcurrencyLimit {
  public:
-  [[nodiscard]] bool is_reached(size_t outstanding_count) const { return outstanding_count >= limit_; }
+  [[nodiscard]] bool is_reached(size_t outstanding_count) const {
+    return outstanding_count >= std::min(limit_, rate_limit_);
+  }
 
   // `delay` is the latency of a short read beyond the round trip, or 0 if the node has idle time.
-  void record_reply(Duration delay, size_t outstanding_count, TimePoint now) {
+  void record_delay(Duration delay, size_t outstanding_count, TimePoint now) {
     min_delay_ = std::min(min_delay_, delay);
-    const bool has_backlog = now - backlog_time_ < kBacklogLifetime;
-    if (now - interval_start_time_ < (has_backlog ? kBacklogInterval : kInterval)) return;
+    if (now - interval_start_time_ < kInterval) return;
     interval_start_time_ = now;
     if (std::exchange(min_delay_, Duration::max()) > kTargetDelay) {
       limit_ = std::max(kMinLimit, std::min(limit_, outstanding_count) * 3 / 4);
       queue_time_ = now;
-    } else if (now - queue_time_ > kLimitLifetime && !has_backlog) {
+    } else if (now - queue_time_ > kLimitLifetime) {
       limit_ = SIZE_MAX;
     } else if (2 * outstanding_count >= limit_) {  // A limit that was not tried would admit a burst.
-      limit_ += 1 + limit_ / (has_backlog ? 32 : 8);
+      limit_ += 1 + limit_ / 8;
     }
   }
 
-  // For a short read of a client that keeps sending. A backlog behind a disk, a peer or the store leaves the node idle
-  // time, but no network is this slow. Reads that were sent before the last reduction do not show its effect.
-  void record_open_loop_reply(TimePoint send_time, size_t outstanding_count, TimePoint now) {
-    if (now - send_time < kBacklogDelay || send_time < backlog_time_) return;
-    limit_ = std::max(kMinLimit, outstanding_count / static_cast<size_t>((now - send_time) / kBacklogTarget));
-    backlog_time_ = now;
+  void count_reply() { ++reply_count_; }
+  // Called after each `period`. Returns the recent replies per second.
+  double update_rate(std::chrono::duration<double> period) {
+    return rate_ += (std::exchange(reply_count_, 0) / period.count() - rate_) / 4;
+  }
+  // Also limits the reads to those that the node answers within `latency`, unless that is 0.
+  void set_target_latency(std::chrono::duration<double> latency) {
+    rate_limit_ = latency > 0s ? kMinLimit + static_cast<size_t>(rate_ * latency.count()) : SIZE_MAX;
   }
 
  private:
   static constexpr Duration kInterval = 10ms;
   static constexpr Duration kTargetDelay = 1500us;
-  static constexpr size_t kMinLimit = 8;
+  static constexpr size_t kMinLimit = 2;
   static constexpr Duration kLimitLifetime = 1s;
-  static constexpr Duration kBacklogDelay = 1s;
-  static constexpr Duration kBacklogTarget = 250ms;
-  // After a backlog the limit grows slowly, because an excess shows only after kBacklogDelay.
-  static constexpr Duration kBacklogInterval = 100ms;
-  static constexpr Duration kBacklogLifetime = 10s;
 
   size_t limit_ = SIZE_MAX;
+  size_t rate_limit_ = SIZE_MAX;
+  double reply_count_ = 0;
+  double rate_ = 0;
   Duration min_delay_ = Duration::max();
   TimePoint queue_time_ = kDistantPast;  // When a queue last stood.
-  TimePoint backlog_time_ = kDistantPast;
   TimePoint interval_start_time_ = kDistantPast;
 };
 

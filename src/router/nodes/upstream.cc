@@ -174,14 +174,16 @@ bool Upstream::receive_replies(std::string_view bytes, std::string& completed_re
 void Upstream::finish_attempt(std::string_view reply) {
   const Attempt attempt = attempts_.front();
   remove_first_element(attempts_);
+  // Replies that arrive together are one sample. A quick refusal must not make a node look fast.
+  const Duration latency = receive_time_ - std::exchange(start_time_, receive_time_);
+  if (attempt.latency_class >= LatencyClass::kProof && latency >= kMinStallDuration) wait_end_time_ = receive_time_;
   if (is_timed(attempt)) {
     --node_.outstanding_count;
-    // Replies that arrive together are one sample. A quick refusal must not make a node look fast.
-    const Duration latency = receive_time_ - std::exchange(start_time_, receive_time_);
+    node_.limit.count_reply();
     if (!is_error_reply_ && latency > 0s) pool_.balancer_.record_latency(node_, attempt.latency_class, latency);
     if (!is_error_reply_ && attempt.latency_class <= LatencyClass::kSmall && !was_held_back_) {
-      const Duration delay = receive_time_ - attempt.send_time - node_.round_trip_time - 2 * pool_.turn_duration_;
-      node_.limit.record_reply(link_.is_saturated_ ? delay : 0s, node_.outstanding_count, receive_time_);
+      const Duration delay = get_delay(attempt) - 2 * pool_.turn_duration_;
+      node_.limit.record_delay(link_.is_saturated_ ? delay : 0s, node_.outstanding_count, receive_time_);
     }
   }
   if (is_error(reply, "NOAUTH")) {

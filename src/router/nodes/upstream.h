@@ -62,6 +62,10 @@ class Upstream {
   // True if replies have arrived without a gap since `attempt` was sent, and the socket has no backlog. They may still
   // have queued in the network.
   [[nodiscard]] bool is_flow_steady(const Attempt& attempt) const;
+  // For how long the node has had `attempt`, apart from any long wait of an earlier read for a proof or a position.
+  [[nodiscard]] Duration get_delay(const Attempt& attempt) const {
+    return receive_time_ - std::max(attempt.send_time + node_.round_trip_time, wait_end_time_);
+  }
   [[nodiscard]] size_t get_buffered_bytes() const { return output_.size() + incomplete_reply_.size(); }
   // The number of bytes of all attempts so far. The node cannot have received those after get_transmitted_offset().
   [[nodiscard]] uint64_t get_output_offset() const { return sent_bytes_ + output_.size() - output_offset_; }
@@ -115,6 +119,7 @@ class Upstream {
   Timer check_timer_;
   TimePoint receive_time_ = kDistantPast;
   TimePoint gap_end_time_ = kDistantPast;  // When bytes last arrived after a gap.
+  TimePoint wait_end_time_ = kDistantPast;
   ReceiveWindow window_;
   size_t send_credit_bytes_ = kInitialWindowBytes;
   // These count the stream's bytes, of all its owners:

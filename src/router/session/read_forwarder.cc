@@ -27,8 +27,10 @@ bool ReadForwarder::can_start_read() const {
   // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
-  if (!balancer.is_active(node) && !(node.is_healthy() && balancer.is_fleet_full(context_.get_time()))) return false;
-  if (is_pipeline_recent()) return true;
+  if (!balancer.is_active(node) &&
+      !(node.is_healthy() && !node.is_too_slow_as_spare() && balancer.is_fleet_full(context_.get_time())))
+    return false;
+  if (is_pipeline_recent() || context_.overload.is_sheddable(session_.admission)) return true;
   if (balancer.is_overloaded(node)) return false;
   return !node.is_at_limit() || balancer.find_spare_node(context_.get_time()) == nullptr;
 }
@@ -58,7 +60,7 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
   if (node == nullptr) {
     has_unsent_request_ = true;
   } else if (request.type == RequestType::kRead &&
-             !context_.overload.try_admit_read(session_.admission, request.affinity.tenant_hash, node->is_at_limit(),
+             !context_.overload.try_admit_read(session_.admission, request.affinity.tenant_hash, *node,
                                                now - request.arrival_time)) {
     context_.counters.shed_reads.increment();
     session_.pipeline.hold_reply(request, "-UNAVAILABLE the nodes are overloaded\r\n");
@@ -202,13 +204,8 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   if (!request->is_read()) return session_.pipeline.hold_reply(*request, reply);
 
   Backend& node = upstream.get_node();
-  if (attempt.latency_class <= LatencyClass::kSmall &&
-      context_.get_time() - attempt.send_time > kBacklogLatency + node.round_trip_time) {
+  if (attempt.latency_class <= LatencyClass::kSmall && upstream.get_delay(attempt) > kBacklogLatency) {
     context_.retries.record_failure(node, RetryCause::kLate, context_.get_time());
-    if (context_.overload.is_open_loop(session_.admission)) {
-      node.limit.record_open_loop_reply(attempt.send_time + node.round_trip_time, node.outstanding_count,
-                                        context_.get_time());
-    }
   }
   request->position = find_position(reply);
   if (request->call_database) reply = unwrap_call_reply(reply, context_.options.routing.tenant_rule, request->tenants);
@@ -278,7 +275,9 @@ Backend* ReadForwarder::choose_retry_node(RoutedRequest& request, const Backend&
   const bool is_isolated =
       balancer.accepts_retry(node) && (cause != RetryCause::kStalled || node->rank == best_node->rank);
   if (!is_isolated || cause == RetryCause::kLate) node = best_node;
-  if (!balancer.accepts_retry(node) || (cause == RetryCause::kLate && node->is_at_limit())) return nullptr;
+  if (!balancer.accepts_retry(node)) return nullptr;
+  // A full follower is still quicker than a spare node that reads from the store.
+  if (cause == RetryCause::kLate && node->is_at_limit() && node->rank >= failed_node.rank) return nullptr;
   // A retry on another node can have a higher position, so the budget has to cover the later reads too.
   const uint64_t read_count = session_.pipeline.get_end_sequence() - request.sequence;
   return context_.retries.try_retry(request.retry_counts, cause, is_isolated, read_count) ? node : nullptr;
@@ -404,7 +403,7 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
     session_.proof_time = std::max(session_.proof_time, request.proof_time);
     has_delivered_read_ = true;
     if (request.type == RequestType::kSnapshotBegin) pinned_position_ = request.position;
-    if (request.latency_class <= LatencyClass::kSmall) context_.overload.record_reply(latency);
+    if (request.latency_class <= LatencyClass::kSmall) context_.overload.record_reply(session_.admission, latency);
   } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
     context_.counters.failed_reads.increment();
     if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, now);

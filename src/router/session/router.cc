@@ -7,7 +7,7 @@
 namespace fstore::router {
 namespace {
 
-constexpr Duration kPeriod = 100ms;
+constexpr Duration kPeriod = OverloadControl::kPeriod;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kWaitingPeriod = 10ms;
 // Lets a router with few reads hedge them all.
@@ -101,7 +101,8 @@ Task<> Router::run_periodic_work() {
     if (const uint64_t count = context_.counters.evicted_clients.get_value() - previous_count; count > 0) {
       spdlog::warn("closed {} client connections, because --client-buffer-limit is reached", count);
     }
-    context_.overload.finish_period(context_.balancer.is_fleet_full(context_.get_time()));
+    context_.overload.finish_period(context_.balancer.is_fleet_full(context_.get_time()),
+                                    context_.directory.get_backends());
     if (context_.upstreams.take_rejection()) {
       for (ClientSession& session : sessions_) session.end_rejected_login();
     }

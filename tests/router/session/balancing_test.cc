@@ -287,12 +287,12 @@ TEST(OverloadControlTest, LongBacklogThatGrowsSlowlyIsAnOverload) {
   for (size_t step = 1; step < 8; ++step) client.detector.record_arrival(kKiB << step, TimePoint(step * 20ms));
   for (int period = 0; period < 10; ++period) {
     if (period < 5) {
-      EXPECT_TRUE(control.try_admit_read(client, 1, true, 1s));
+      EXPECT_TRUE(control.try_admit_read(client, 1, Backend(), 1s));
     }
-    control.record_reply(3s + period * 10ms);
-    control.finish_period(true);
+    control.record_reply(client, 3s + period * 10ms);
+    control.finish_period(true, {});
   }
-  EXPECT_FALSE(control.try_admit_read(client, 1, true, 1s));
+  EXPECT_FALSE(control.try_admit_read(client, 1, Backend(), 1s));
 }
 
 TEST_F(RouterBalancingTest, LatencyOfTheStoreIsNoOverload) {
@@ -418,6 +418,14 @@ TEST_F(RouterBalancingTest, RefusalsAreNotMovedToNodesWithABacklog) {
     return is_refusing ? "-UNAVAILABLE overloaded\r\n" : make_row_reply(1'000'000);
   };
   EXPECT_LT(run_reads(2s).get_added_share(), 0.1);
+}
+
+TEST_F(RouterTest, CacheOnlyFollowerIsNotContacted) {
+  options_.routing.seed_addresses = {nodes_[0].address};
+  nodes_[0].cache_only_ids = {nodes_[2].report.node_id};
+  start_router();
+  EXPECT_THAT(list_links(nodes_[1]), testing::SizeIs(UpstreamPool::kMinLinkCount));
+  EXPECT_THAT(nodes_[2].connections, testing::IsEmpty());
 }
 
 TEST_F(RouterTest, WaitForAFuturePositionIsNeitherLatencyNorSilence) {

@@ -64,6 +64,7 @@ struct FakeNode {
   std::string address;
   NodeReport report;  // Its members are only the followers.
   std::string primary_address;
+  std::vector<NodeId> cache_only_ids;
   bool is_listening = true;
   bool is_paused = false;
   Duration report_delay{};
@@ -134,6 +135,8 @@ class RouterTest : public testing::Test, private StreamTransport {
   RouterOptions options_;
   ProcessState process_;
   std::optional<Router> router_;
+  size_t thread_count_ = 1;  // New clients go to the threads in turn.
+  std::deque<Router> further_threads_;
   std::shared_ptr<Peer> client_;
 
  private:
