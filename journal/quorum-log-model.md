@@ -47,17 +47,24 @@ No violation at any of these bounds. Unless stated, there are two terms, one gen
 | A reader, one write | 0.76 million |
 | A reader, two generations, one write, no restarts | 0.41 million |
 
-These are too large for every test run, and `--long` selects them. Each was explored once.
+These are too large for every test run, and `--long` selects them. They were explored again after the [overlap](generation-overlap.md) had been added, which tripled to quintupled
+the states of those with several generations. The last four were added then, since no earlier bound had a reader with two writes, with faults or with a second overlap, nor an overlap with three terms.
 
 | Bounds | States |
 | --- | --- |
 | Three writes, collection, an unreachable member | 14.3 million |
 | Three terms, collection | 38.1 million |
 | Three terms, three writes, collection, no restarts | 3.1 million |
-| Two generations, one write, deletion | 7.2 million |
-| Two generations, restarts in the first | 2.2 million |
-| Three generations, no restarts | 1.1 million |
+| Two generations, one write, deletion | 24.0 million |
+| Two generations, restarts in the first | 8.7 million |
+| Three generations, no restarts | 5.3 million |
 | A reader | 10.6 million |
+| A reader, two generations, no restarts | 21.9 million |
+| A reader, two generations, one write, restarts in the first | 16.2 million |
+| A reader, three generations, one write, no restarts | 11.5 million |
+| Three terms, two generations, collection, no restarts | 20.1 million |
+
+The model passed, but comparing the code with it found [a stale read](bug-parallel-proof-ignores-overlap.md).
 
 The model names 40 rules, and removing any one gives a counterexample. For five of them it is a takeover that can never finish: a create that is not
 durable, a root that names a member without the generation, a deletion before the root has changed, the deletion of a later term's generation, and waiting for all members.

@@ -75,6 +75,7 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 @pytest.mark.history(window="10s")
+@pytest.mark.log_nodes
 def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
     seed = pytestconfig.getoption("--seed")
     audit = CacheAudit(cluster, seed)
@@ -88,6 +89,7 @@ def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 @pytest.mark.history
+@pytest.mark.log_nodes
 def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
     audit_type = LongRouterAudit if pytestconfig.getoption("--long") else RouterAudit
     audit = audit_type(cluster, pytestconfig.getoption("--seed"))
@@ -99,6 +101,7 @@ def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
 
 
 @pytest.mark.page_store
+@pytest.mark.log_nodes
 def test_restores_copies_and_purges_keep_the_guarantees(cluster, pytestconfig):
     audit = BackupAudit(cluster, pytestconfig.getoption("--seed"))
     required_checks = ["past_export_result", "restore_result", "copy_result", "store_erasure"]

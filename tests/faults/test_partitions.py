@@ -8,7 +8,11 @@ from harness.scenario import MARKER_TABLE, call_until_answered
 
 pytestmark = pytest.mark.parametrize(
     "direction",
-    [pytest.param(Direction.BOTH, marks=pytest.mark.sanitizer), Direction.REQUESTS, Direction.REPLIES],
+    [
+        pytest.param(Direction.BOTH, marks=[pytest.mark.sanitizer, pytest.mark.log_nodes]),
+        Direction.REQUESTS,
+        Direction.REPLIES,
+    ],
     ids=lambda direction: direction.name.lower(),
 )
 

@@ -55,6 +55,7 @@ def test_each_new_primary_killed_at_once(scenario):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.log_nodes
 def test_every_node_lost(scenario):
     for _ in scenario.run_rounds():
         scenario.write_marker()
@@ -64,6 +65,7 @@ def test_every_node_lost(scenario):
             node.restart()
 
 
+@pytest.mark.log_nodes
 def test_every_node_and_the_store_killed(scenario):
     for _ in scenario.run_rounds():
         scenario.write_marker()

@@ -60,6 +60,7 @@ def test_waiting_read_leaves_a_follower_that_is_partitioned(cluster):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.log_nodes
 def test_writes_follow_a_failover(cluster, pytestconfig, fault):
     primary = cluster.start_primary()
     cluster.start_follower(promotable=True)

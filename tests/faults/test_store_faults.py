@@ -84,6 +84,7 @@ def test_primary_that_cannot_checkpoint_loses_nothing(scenario):
 
 
 @pytest.mark.parametrize("failure", ["paused", pytest.param("killed", marks=pytest.mark.sanitizer)])
+@pytest.mark.log_nodes
 def test_store_outage(scenario, failure):
     for _ in scenario.run_rounds(memory_cache="1GiB"):
         store = scenario.cluster.store

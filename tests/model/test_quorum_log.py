@@ -44,6 +44,10 @@ LARGE_BOUNDS = [
     "generations=2 faulty_generations=1",
     "generations=3 faulty_generations=0",
     "reader",
+    "generations=2 reader faulty_generations=0",
+    "generations=2 writes=1 reader faulty_generations=1",
+    "generations=3 writes=1 reader faulty_generations=0",
+    "terms=3 generations=2 collection faulty_generations=0",
 ]
 
 COUNTEREXAMPLE_BOUNDS = {
