@@ -27,9 +27,8 @@ bool ReadForwarder::can_start_read() const {
   // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
-  if (!balancer.is_active(node) &&
-      !(node.is_healthy() && !node.is_too_slow_as_spare() && balancer.is_fleet_full(context_.get_time())))
-    return false;
+  const bool is_spare = node.is_healthy() && !node.is_too_slow_as_spare();
+  if (!balancer.is_active(node) && (!is_spare || !balancer.is_fleet_full(context_.get_time()))) return false;
   if (is_pipeline_recent() || context_.overload.is_sheddable(session_.admission)) return true;
   if (balancer.is_overloaded(node)) return false;
   return !node.is_at_limit() || balancer.find_spare_node(context_.get_time()) == nullptr;
