@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
 
       - alert: FstoreNoPrimary
-        expr: max by (job) (fstore_primary) == 0
+        expr: max by (job) (fstore_primary) == 0 unless max by (job) (fstore_follows_standby) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -40,7 +40,7 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.name }}. fstore status has the cause."
 
       - alert: FstoreNodeStale
-        expr: fstore_staleness_seconds > 2
+        expr: fstore_staleness_seconds > 2 unless fstore_follows_standby == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -197,6 +197,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} has log nodes, so fresh reads stop with its primary. Add a --promotable follower."
+
+      # FstoreNodeDown covers a copier that has exited.
+      - alert: FstoreStandbyBehind
+        expr: fstore_standby_lag_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby of {{ $labels.instance }} is behind its source. The copier's log has the cause."
 
       - alert: FstoreRouterReadsSlow
         expr: histogram_quantile(0.99, rate(fstore_router_read_duration_seconds_bucket[2m])) > 0.005

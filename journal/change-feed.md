@@ -95,3 +95,8 @@ Each cell has the three runs. The follower's steal time was at most 0.07%. No re
 
 **The catch-up misses the target of 20% in every run,** with 29, 21 and 22%. The device reads show that the memory cache was still warming during `shop`, which favors the later phases. Relative to `waiting`, the catch-up
 adds 31 to 34%. A slower pacing was not tried; the rate has a fifth to spare.
+
+## Purges name tables by id
+
+The record of a purge first had its prefix. A table that was renamed into the prefix, purged and renamed back matched neither by its old name nor by its present one, so the feed
+returned its purged rows. The record now has the ids of the selected tables, about 3 bytes each. A purge of all tables has only a flag.

@@ -53,6 +53,29 @@ resynchronization takes a lease. It ends after `--retry-timeout` if the standby'
 A follower proves two bounds. One covers what any node has served, and is needed for the first read of a connection. The standby's log proves that for the standby's nodes. The other covers acknowledged
 writes, and is never proven. Deriving it from the times in segments would compare the clocks of two regions.
 
+## Purges
+
+No primary lists the nodes of a standby, so a purge did not reach their disks and hot sets.
+
+| Option | Verdict |
+| --- | --- |
+| The followers register in the standby's `nodes`, or the copier in the source | Both may have only read access. |
+| A follower erases its free blocks after every full catalog | Those come every few seconds under load. |
+| **The purge always leaves the object `erasure`, and the copier passes it on for the address `*`** | Chosen. Nodes already poll that object, so one that returns is covered too. |
+
+The tool cannot discover a standby, so `--standby` and `--standby-node` name what it waits for. A node repeats the erasure after each start, as a missed node always has.
+
+## An independent audit
+
+A model that had not written the copier read it, and aimed one fault at a time.
+
+- **A rollback of the source to after the standby's checkpoint went unnoticed.** Only the checkpoint was compared, so the copier replaced acknowledged writes in the standby's log by the
+  new history. The copier now reads the end of the standby's log at its start. It refuses a later term that begins before that end, and a position gap that contains it.
+- **A token of a term that the standby had not seen got `BEHIND`** until the first write. Such a term starts at the Unix time in microseconds, far above the standby's gap of 2^44 to 2^45.
+  The gap now starts from the clock too. An empty segment with a term gap would also do, but costs the takeover a further PUT.
+- **The log waited for all packs of an import,** because their sizes came only with the commit. The copier now lists the packs of each open import, and finds a pack's directory from its end.
+- Followers tried to reach the address `''`, and reported `stale` and `primary_unreachable`. Two example alerts fired all the time, and none covered the lag.
+
 ## Garbage
 
 The copier runs the primary's collector on the standby. That collector deletes the unused objects of earlier terms, which would include the packs being copied for a checkpoint of the previous term. So it

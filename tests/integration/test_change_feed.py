@@ -188,7 +188,6 @@ def test_purged_rows_are_not_returned(cluster):
             assert "purge" in reader.expect_error("EXPIRED", "LOG.READ", 0, "PREFIX", prefix).text
 
 
-@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
 def test_purged_rows_are_not_returned_after_their_table_gets_its_former_name(cluster):
     client = cluster.start_primary(create_history="24h", **SHORT_RETENTION).connect()
     cursor = client.write("TABLE.CREATE", "shop:a")

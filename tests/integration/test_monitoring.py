@@ -17,6 +17,7 @@ from harness.process import run_program
 from harness.requirements import require_program
 from harness.router import start_router
 from harness.store import format_store_url
+from harness.transfer import start_command
 from harness.waiting import TIMEOUT_S, wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "docs/alerts.yml"
@@ -318,8 +319,12 @@ def test_alert_rules_and_manual_name_served_metrics(cluster):
     start_router(cluster, metrics_listen=router_endpoint.address)
     log_node_endpoint = Endpoint(cluster)
     cluster.start_log_node(metrics_listen=log_node_endpoint.address)
+    copier_endpoint = Endpoint(cluster)
+    standby_url = format_store_url(cluster.store_port) + "-standby"
+    copier = start_command(cluster, "copy", to=standby_url, follow=True, metrics_listen=copier_endpoint.address)
+    wait_until(lambda: "is current" in copier.read_log(), "the standby is current")
     served_names = set()
-    for source in (endpoint, log_node_endpoint, router_endpoint):
+    for source in (endpoint, log_node_endpoint, router_endpoint, copier_endpoint):
         text = source.send_request("/metrics")[1]
         result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
         assert result.returncode == 0, result.stderr
@@ -383,9 +388,12 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_router_reads_total": "0+100000",
         "fstore_router_reads_refused_total": "0+1",
         "fstore_router_has_primary": "1+0",
+        "fstore_follows_standby": "0+0",
+        "fstore_standby_lag_seconds": "1+0",
     }
     failures = {
         "FstoreNodeDown": {"up": "0+0"},
+        "FstoreStandbyBehind": {"fstore_standby_lag_seconds": "0+60"},
         "FstoreNoPrimary": {"fstore_primary": "0+0"},
         "FstorePrimaryFlapping": {"fstore_term": "1+1"},
         "FstoreNodeNotReady": {"fstore_ready": "0+0"},
@@ -434,6 +442,8 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         return {"interval": "1m", "input_series": inputs, "promql_expr_test": [query]}
 
     tests = [build_test({}, []), *(build_test(series, [name]) for name, series in failures.items())]
+    standby = {"fstore_follows_standby": "1+0", "fstore_primary": "0+0", "fstore_staleness_seconds": "0+60"}
+    tests.append(build_test(standby, []))
     path = tmp_path / "alert_tests.json"
     path.write_text(json.dumps({"rule_files": [str(ALERT_RULES_PATH)], "tests": tests}))
     result = run_program("promtool", "test", "rules", path)

@@ -15,10 +15,14 @@ from harness.erasure import MarkerSearch
 from harness.ports import format_address
 from harness.request_gate import start_request_gate
 from harness.router import spawn_router
-from harness.store import format_store_url
+from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import (
+    IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
     generate_tables,
+    read_objects,
     read_tables,
+    replace_objects,
     run_command,
     run_successfully,
     start_command,
@@ -29,6 +33,7 @@ from harness.waiting import TIMEOUT_S, wait_until
 
 FAST_COLLECTION = {"retention": "1s", "snapshot_timeout": "200ms", "checkpoint_interval": "100ms"}
 WAIT_MS = int(TIMEOUT_S * 1000)
+MARKER = b"Zq7xK9vW2mJ4pR8tYb5N"
 TABLES = {b"t": {b"key": b"old"}}
 
 
@@ -280,6 +285,125 @@ def test_purge_reaches_the_standby(cluster, standby):
     run_successfully(cluster, "purge")
     wait_until(lambda: not search.search_store(standby.store), "the standby has no purged row")
     assert promote_and_read_tables(standby, copier) == TABLES
+
+
+def start_caching_follower(standby, search, name):
+    """Returns once its disk has the marker."""
+    directory = standby.directory / "caches" / name
+    follower = standby.start_follower(cache_dir=directory, **SHORT_RETENTION)
+    wait_until(lambda: search.search_files(directory), f"the disk of {follower} has the marker")
+    return follower
+
+
+def plant_marker(writer, standby, copier):
+    position = write_tables(writer, {b"dropped": {b"key": MARKER}} | generate_tables("kept:", [200]))
+    copier.wait_for_position(position, "checkpoint_position")
+    search = MarkerSearch(MARKER)
+    assert search.search_store(standby.store)
+    return search
+
+
+def test_purge_erases_the_caches_of_running_and_returning_followers(cluster, standby):
+    writer = cluster.start_primary(**SHORT_RETENTION).connect()
+    copier = Copier(cluster, standby, retention="400ms")
+    search = plant_marker(writer, standby, copier)
+    stopped = start_caching_follower(standby, search, "stopped")
+    stopped.kill()
+    start_caching_follower(standby, search, "running")
+    standby.store.put_object(f"hot-sets/{standby.store.get_key_namespace()}{0:016}", MARKER)
+    writer.write("TABLE.DROP", "dropped")
+    run_successfully(cluster, "purge", dropped_only=True)
+    stopped.restart()
+    wait_until(lambda: not search.search_files(standby.directory / "caches"), "no disk has the marker")
+    wait_until(lambda: not search.search_store(standby.store), "no object has the marker")
+
+
+def test_purge_waits_for_the_standby_and_reports_what_it_misses(cluster, standby):
+    writer = cluster.start_primary(**SHORT_RETENTION).connect()
+    copier = Copier(cluster, standby, retention="400ms")
+    search = plant_marker(writer, standby, copier)
+    follower = start_caching_follower(standby, search, "follower")
+    url, absent_address = format_store_url(standby.store_port), format_address(standby.reserve_ports())
+    assert "name it as --standby" in run_command(standby, "purge").stderr
+    assert "independent database" in run_command(cluster, "purge", standby=format_store_url(cluster.store_port)).stderr
+
+    copier.process.pause()
+    writer.write("TABLE.DROP", "dropped")
+    result = run_command(cluster, "purge", standby=url, timeout="3s")
+    assert (result.returncode, "once its copier runs" in result.stdout) == (3, True), result.stderr
+    copier.process.resume()
+    result = run_command(cluster, "purge", standby=url, standby_node=f"{follower.address},{absent_address}")
+    assert (result.returncode, f"not erased: node {absent_address}" in result.stdout) == (3, True), result.stderr
+    assert not search.search_files(standby.directory / "caches")
+    assert not search.search_store(standby.store)
+    run_successfully(cluster, "purge", caches_only=True, standby=url, standby_node=follower.address)
+
+
+def test_token_of_a_term_that_the_standby_lacks_is_diverged_before_the_first_write(cluster, standby):
+    primary = cluster.start_primary()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(copied_token := write_tables(primary.connect(), TABLES))
+    copier.process.kill()
+    primary.kill()
+    lost_token = cluster.start_primary().connect().write("ROW.PUT", "t", "key", "lost")
+    client = standby.start_primary().connect()
+    client.expect_error("DIVERGED", "ROW.GET", "t", "key", "AFTER", lost_token)
+    client.expect_error("DIVERGED", "LOG.READ", lost_token, "WAIT", 0)
+    assert read_row(client, "key", copied_token) == b"old"
+
+
+@pytest.mark.parametrize("is_copier_restarted", [False, True])
+def test_standby_keeps_the_log_that_a_rollback_of_the_source_has_removed(cluster, standby, is_copier_restarted):
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    writer = primary.connect()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(0)
+    copier.wait_for_position(write_tables(writer, TABLES))
+    objects = read_objects(cluster)
+    tokens = [writer.write("ROW.PUT", "t", "key", index) for index in range(10)]
+    copier.wait_for_position(tokens[-1])
+    primary.kill()
+    (copier.process.kill if is_copier_restarted else copier.process.pause)()
+    replace_objects(cluster, objects)
+    successor = cluster.start_primary(**SHORT_RETENTION)
+    successor.wait_for_checkpoint(successor.connect().write("ROW.PUT", "t", "other", "value"))
+    if is_copier_restarted:
+        wait_until(lambda: len(cluster.store.list_objects("log/0000000001/")) == 1, "only the seal is left")
+    (copier.process.restart if is_copier_restarted else copier.process.resume)()
+    assert copier.process.wait_for_exit() == 1
+    assert "rolled back" in copier.process.read_log()
+    assert read_tables(standby.start_primary().connect()) == {b"t": {b"key": b"9"}}
+
+
+def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_path):
+    writer = cluster.start_primary().connect()
+    proxy = cluster.start_proxy(cluster.store_port)
+    copier = Copier(cluster, standby, store=format_store_url(proxy.port))
+    copier.wait_for_position(write_tables(writer, TABLES))
+    tables = generate_tables("imported:", [500])
+    import_id = int(run_successfully(cluster, "import", write_shuffled_file(tmp_path / "a.jsonl", tables), stage=True))
+    packs = cluster.store.list_objects(IMPORTED_PACK_PREFIX)
+    del packs[max(packs)]  # The list of the tables.
+    wait_until(lambda: standby.store.list_objects(IMPORTED_PACK_PREFIX) == packs, "the standby has the packs")
+    # A restarted copier keeps them too.
+    proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
+    copier.process.kill()
+    copier.process.restart()
+    run_successfully(cluster, "import", commit=import_id)
+    copier.wait_for_position(writer.write("ROW.PUT", "t", "key", "old"), "checkpoint_position")
+    assert promote_and_read_tables(standby, copier) == TABLES | tables
+
+
+def test_follower_of_a_standby_is_healthy(cluster, standby):
+    position = write_tables(cluster.start_primary().connect(), TABLES)
+    Copier(cluster, standby).wait_for_position(position)
+    follower = standby.start_follower(cache_dir=standby.directory / "cache")
+    follower.wait_for_info(follows_standby=1, ready=1, warm=1)
+    status = json.loads(run_successfully(standby, "status", json=True, node=follower.address))
+    assert (status["health"], status["problems"]) == ("standby", [])
+    assert "warn" not in follower.read_log().lower()
+    standby.start_primary()
+    follower.wait_for_info(follows_standby=0)
 
 
 @pytest.mark.parametrize("uses_log_nodes", [False, True])

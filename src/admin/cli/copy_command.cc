@@ -51,10 +51,7 @@ Status run_standby_copy(DatabaseClient& source, const CopyArguments& arguments) 
 
 Status run_copy(DatabaseClient& source, CopyArguments arguments) {
   copy::CopyOptions& options = arguments.options;
-  const Result<std::optional<Credentials>> credentials = read_credentials_from_environment("TO_AWS_");
-  FSTORE_RETURN_IF_ERROR(credentials);
-  options.destination.credentials = *credentials;
-  options.destination.region = get_environment_variable("TO_AWS_REGION");
+  FSTORE_RETURN_IF_ERROR(read_destination_environment(options.destination));
   if (arguments.follows_source) return run_standby_copy(source, arguments);
   return copy::copy_database(source, options).map([](const copy::CopySummary& summary) {
     const CopyOrigin& origin = summary.root.origins.back();

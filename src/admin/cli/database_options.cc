@@ -50,6 +50,12 @@ void add_target_options(CLI::App& command, HistoryTarget& target) {
       ->excludes(position);
 }
 
+Status read_destination_environment(S3Options& options) {
+  options.region = get_environment_variable("TO_AWS_REGION");
+  return read_credentials_from_environment("TO_AWS_").map(
+      [&](const auto& credentials) { options.credentials = credentials; });
+}
+
 int run_with_database(ConnectionArguments arguments, absl::FunctionRef<Status(DatabaseClient&)> run_command) {
   const Status status =
       client::Connector::create(arguments.client)

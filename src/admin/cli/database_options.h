@@ -19,6 +19,8 @@ CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::op
                              const std::string& description);
 // Adds --position and --at.
 void add_target_options(CLI::App& command, HistoryTarget& target);
+// Sets the credentials and the region of a second store from the variables that start with TO_AWS_.
+Status read_destination_environment(S3Options& options);
 
 // Logs an error, and returns the exit status.
 int run_with_database(ConnectionArguments arguments, absl::FunctionRef<Status(DatabaseClient&)> run_command);

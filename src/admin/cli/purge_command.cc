@@ -14,6 +14,7 @@
 #include "admin/purge/log_erasure.h"
 #include "admin/purge/node_purger.h"
 #include "admin/purge/old_versions.h"
+#include "admin/purge/standby_waiter.h"
 #include "admin/purge/stored_deadlines.h"
 
 namespace fstore {
@@ -26,6 +27,8 @@ struct PurgeArguments {
   purge::RewriteOptions options;
   std::vector<std::string> node_addresses;
   std::set<std::string> forgotten_addresses;
+  std::string standby_url;
+  std::set<std::string> standby_node_addresses;
   bool is_dropped_only = false;
   bool is_caches_only = false;
   bool is_versions_only = false;
@@ -41,10 +44,14 @@ std::string describe_invalid_disk_name(const std::string& name) {
   return std::regex_match(name, std::regex("[0-9a-f]{16}")) ? "" : describe_invalid_address(name);
 }
 
-// These four return false if the operator has to act.
-bool print_cache_summary(const purge::CacheSummary& summary) {
+void print_erased_nodes(const purge::CacheSummary& summary) {
   fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
   for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
+}
+
+// These four return false if the operator has to act.
+bool print_cache_summary(const purge::CacheSummary& summary) {
+  print_erased_nodes(summary);
   for (const std::string& address : summary.remaining_disk_addresses) {
     if (!summary.failed_nodes.contains(address)) fmt::print("not erased: an earlier disk cache of node {}\n", address);
   }
@@ -143,6 +150,38 @@ Result<bool> purge_versions_only(DatabaseClient& database, const purge::RewriteO
   return print_version_summary(versions);
 }
 
+Result<std::unique_ptr<DatabaseClient>> open_standby(DatabaseClient& source, const PurgeArguments& arguments) {
+  DatabaseClientOptions options = arguments.connection.database;
+  options.connector = source.get_connector();
+  options.store.url = arguments.standby_url;
+  FSTORE_RETURN_IF_ERROR(read_destination_environment(options.store));
+  Result<std::unique_ptr<DatabaseClient>> standby = DatabaseClient::open(options, source.get_interrupt_flag());
+  FSTORE_RETURN_IF_ERROR(standby);
+  FSTORE_RETURN_IF_ERROR(purge::check_standby(**standby, source));
+  return standby;
+}
+
+// The copier and the nodes of a standby repeat a purge on their own. This waits for them. `rewrite` is null with
+// --caches-only.
+Result<bool> purge_standby(DatabaseClient& standby, TaskRunner& runner, const PurgeArguments& arguments,
+                           uint64_t checkpoint_id, const purge::RewriteSummary* rewrite) {
+  fmt::print("on the standby:\n");
+  const Result<uint64_t> copied_id = purge::wait_for_standby(standby, checkpoint_id, arguments.options);
+  FSTORE_RETURN_IF_ERROR(copied_id);
+  if (*copied_id < checkpoint_id) {
+    fmt::print("not erased: it has checkpoint {}, and needs {}; once its copier runs, repeat the purge\n", *copied_id,
+               checkpoint_id);
+    return false;
+  }
+  const Result<purge::CacheSummary> caches = purge::NodePurger(standby, runner, {}, arguments.options)
+                                                 .erase_standby_caches(arguments.standby_node_addresses, checkpoint_id);
+  FSTORE_RETURN_IF_ERROR(caches);
+  print_erased_nodes(*caches);
+  fmt::print("any other node erases its caches within about two minutes of running; --standby-node confirms that\n");
+  const Result<bool> is_store_erased = rewrite != nullptr ? finish_purge(standby, *rewrite, arguments.options) : true;
+  return is_store_erased.map([&](bool is_erased) { return is_erased && caches->failed_nodes.empty(); });
+}
+
 Task<Result<Position>> read_primary_position(DatabaseClient& database) { co_return read_latest_position(database); }
 
 Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
@@ -153,6 +192,7 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   options.corruption_timeout = database.get_retry_limit().corruption_timeout;
   TaskRunner runner("purge");
   if (arguments.is_versions_only) return purge_versions_only(database, options);
+  FSTORE_RETURN_IF_ERROR(database.read_root().and_then(purge::check_is_no_standby));
   purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
   const auto erase_disks = [&](uint64_t checkpoint_id) -> Result<bool> {
     const Result<bool> are_caches_erased =
@@ -162,8 +202,19 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
     FSTORE_RETURN_IF_ERROR(erasure);
     return print_log_summary(*erasure) && *are_caches_erased;
   };
+  Result<std::unique_ptr<DatabaseClient>> standby;
+  if (!arguments.standby_url.empty()) standby = open_standby(database, arguments);
+  FSTORE_RETURN_IF_ERROR(standby);
+  const auto erase_standby = [&](bool is_complete, uint64_t checkpoint_id, const purge::RewriteSummary* rewrite) {
+    Result<bool> is_erased = true;
+    if (*standby) is_erased = purge_standby(**standby, runner, arguments, checkpoint_id, rewrite);
+    return is_erased.map([&](bool is_standby_erased) { return is_complete && is_standby_erased; });
+  };
   if (arguments.is_caches_only) {
-    return database.read_root().and_then([&](const Root& root) { return erase_disks(root.checkpoint.id); });
+    const Result<Root> root = database.read_root();
+    FSTORE_RETURN_IF_ERROR(root);
+    const uint64_t id = root->checkpoint.id;
+    return erase_disks(id).and_then([&](bool is_complete) { return erase_standby(is_complete, id, nullptr); });
   }
   FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
   // Listed first, so that the checkpoint of the rewrite includes each of these imports that the database has begun.
@@ -187,8 +238,8 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
   if (const std::optional<LeaseId> id = *last_import) FSTORE_RETURN_IF_ERROR(purge::skip_lease_ids(database, *id));
-  return finish_purge(database, *rewrite, options).map([&](bool is_complete) {
-    return is_complete && *are_disks_erased;
+  return finish_purge(database, *rewrite, options).and_then([&](bool is_complete) {
+    return erase_standby(is_complete && *are_disks_erased, rewrite->clean_checkpoint_id, &*rewrite);
   });
 }
 
@@ -222,6 +273,14 @@ void add_purge_command(CLI::App& app, int& exit_code) {
       ->type_name("HOST:PORT|ID")
       ->check(describe_invalid_disk_name)
       ->delimiter(',');
+  command.add_option("--standby", arguments->standby_url, "Also wait until this standby of --store is erased")
+      ->type_name("URL")
+      ->excludes("--versions-only");
+  command.add_option("--standby-node", arguments->standby_node_addresses, "The nodes of that standby")
+      ->type_name("HOST:PORT")
+      ->check(describe_invalid_address)
+      ->delimiter(',')
+      ->needs("--standby");
   add_size_option(command, "--rate", options.bytes_per_second, "Bytes to rewrite per second", kKiB);
   add_duration_option(command, "--timeout", options.timeout, "Time to wait for a step that makes no progress", 1s);
   command.footer(R"(Examples:
@@ -230,7 +289,8 @@ void add_purge_command(CLI::App& app, int& exit_code) {
 
 Without either option it rewrites most of a database whose rows are updated at random.
 The exit status is 3 if a node was not reached, objects that the history does not hold were not deleted, or
-old versions in a versioned bucket may keep the rows.)");
+old versions in a versioned bucket may keep the rows.
+If --standby needs other keys or another region, set TO_AWS_ACCESS_KEY_ID, TO_AWS_SECRET_ACCESS_KEY and TO_AWS_REGION.)");
   command.callback([arguments, &exit_code] {
     bool is_complete = true;
     // A request that is being retried, or has no reply, makes no progress either.

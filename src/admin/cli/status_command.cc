@@ -97,7 +97,7 @@ std::string format_status(const boost::json::object& report) {
 
 int get_exit_code(const boost::json::object& report) {
   const boost::json::value& health = report.at("health");
-  if (health == "healthy") return EXIT_SUCCESS;
+  if (health == "healthy" || health == "standby") return EXIT_SUCCESS;
   if (health == "degraded") return kProblemExitCode;
   return health == "no_primary" ? kNoPrimaryExitCode : EXIT_FAILURE;
 }
@@ -157,7 +157,7 @@ void add_status_command(CLI::App& app, int& exit_code) {
   command.footer(R"(Examples:
   fstore status --store http://127.0.0.1:7400/fstore --watch
 
-Exit status: 0 healthy, 1 unknown, 3 degraded, 4 no primary.)");
+Exit status: 0 healthy or standby, 1 unknown, 3 degraded, 4 no primary.)");
   command.callback([options, &exit_code] {
     const Result<int> result = show_status(*options);
     if (!result) spdlog::error("{}", result.error().message);

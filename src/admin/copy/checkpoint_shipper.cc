@@ -42,7 +42,7 @@ Task<Status> CheckpointShipper::load_catalog() {
   co_return Status();
 }
 
-Task<Status> CheckpointShipper::run(LogShipper& log) {
+Task<Status> CheckpointShipper::run(const LogShipper& log, ImportShipper& imports) {
   std::optional<GarbageCollector> collector;
   if (const Root root = standby_.get_root().value_or(Root()); root.term == get_checkpoint_term(root)) {
     update_collector(collector, {root});
@@ -58,7 +58,7 @@ Task<Status> CheckpointShipper::run(LogShipper& log) {
     const Result<Changes> changes = co_await read_changes(std::move(*root));
     FSTORE_CO_RETURN_IF_ERROR(changes);
     while (log.get_stored_sequence() < changes->root.get_log_floor()) co_await sleep_for(kLogPollInterval);
-    FSTORE_CO_RETURN_IF_ERROR(co_await publish_changes(*changes, &log));
+    FSTORE_CO_RETURN_IF_ERROR(co_await publish_changes(*changes, &imports));
     update_collector(collector, *changes);
     co_await sleep_until(start_time + kRootPollInterval);
   }
@@ -67,13 +67,15 @@ Task<Status> CheckpointShipper::run(LogShipper& log) {
 Task<Status> CheckpointShipper::ship_checkpoint(Root root) {
   const Result<Changes> changes = co_await read_changes(std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(changes);
-  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.list_packs());
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.list_packs("packs/"));
   co_return co_await publish_changes(*changes, nullptr);
 }
 
 // No lease holds these objects, so they are read before the packs.
 Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root root) {
   const std::optional<Root> previous = standby_.get_root();
+  const LogPoint& point = root.checkpoint.point;
+  FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_point(point.next_slot, point.position));
   Changes changes;
   changes.has_full_catalog = !previous || get_first_retained_id(root) > previous->checkpoint.id + 1;
   const uint64_t catalog_id = root.catalog_checkpoint_id;
@@ -114,6 +116,9 @@ Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root ro
     if (!changes.has_full_catalog || manifest.checkpoint.id > catalog_id)
       changes.manifests.push_back(std::move(manifest));
   }
+  for (const Manifest& manifest : changes.manifests) {
+    for (const PositionGap& gap : manifest.position_gaps) FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_gap(gap));
+  }
   changes.root = std::move(root);
   co_return changes;
 }
@@ -135,21 +140,13 @@ Task<Result<std::vector<Manifest>>> CheckpointShipper::read_checkpoint_objects(s
   co_return manifests;
 }
 
-Task<Status> CheckpointShipper::publish_changes(const Changes& changes, LogShipper* log) {
+Task<Status> CheckpointShipper::publish_changes(const Changes& changes, ImportShipper* imports) {
   absl::btree_map<PackId, PackUsage> new_packs;
   for (const Manifest& manifest : changes.manifests) {
-    for (const PositionGap& gap : manifest.position_gaps) {
-      if (const Position position = catalog_.checkpoint.point.position; gap.start < position && position < gap.end) {
-        co_return make_error(ErrorCode::kInvalidArgument,
-                             "the standby has position {}, but the source has lost writes after position {}; start a "
-                             "primary on the standby, or choose an empty prefix",
-                             position, gap.start);
-      }
-    }
     for (const PackUsage& usage : manifest.packs) {
       if (usage.live_bytes == 0) {
         // A follower that adopts several checkpoints at once warms the pages of each.
-        if (log == nullptr || changes.has_full_catalog) new_packs.erase(usage.pack);
+        if (imports == nullptr || changes.has_full_catalog) new_packs.erase(usage.pack);
       } else if (!catalog_.packs.contains(usage.pack)) {
         new_packs[usage.pack] = usage;
       }
@@ -157,7 +154,7 @@ Task<Status> CheckpointShipper::publish_changes(const Changes& changes, LogShipp
   }
   std::vector<PackUsage> packs;
   for (const auto& [pack, usage] : new_packs) {
-    if (log == nullptr || !log->take_copied_pack(pack)) packs.push_back(usage);
+    if (imports == nullptr || !imports->take_provided_pack(pack)) packs.push_back(usage);
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await standby_.raise_term(changes.root.term));
   FSTORE_CO_RETURN_IF_ERROR(co_await standby_.copy_packs(std::move(packs)));

@@ -14,9 +14,10 @@ class CheckpointShipper {
 
   // Called first.
   Task<Status> load_catalog();
+  [[nodiscard]] const Leases& get_leases() const { return catalog_.leases; }
   // Publishes each checkpoint once `log` has stored the segments before it. Returns only an error: kNotFound if the
   // standby is so far behind that it needs ship_checkpoint().
-  Task<Status> run(LogShipper& log);
+  Task<Status> run(const LogShipper& log, ImportShipper& imports);
   // Publishes the checkpoint of the source's `root`, without the log before it. No LogShipper may be running.
   Task<Status> ship_checkpoint(Root root);
 
@@ -33,7 +34,8 @@ class CheckpointShipper {
   // Appends the source's objects to `objects`, and returns the manifests and catalog shards among them, in order.
   Task<Result<std::vector<Manifest>>> read_checkpoint_objects(std::vector<std::string> keys,
                                                               std::vector<PutRequest>& objects);
-  Task<Status> publish_changes(const Changes& changes, LogShipper* log);
+  // `imports` is null if the log is skipped.
+  Task<Status> publish_changes(const Changes& changes, ImportShipper* imports);
   void update_collector(std::optional<GarbageCollector>& collector, const Changes& changes);
 
   StandbyStore& standby_;

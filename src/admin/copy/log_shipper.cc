@@ -20,6 +20,16 @@ Task<Status> write_seal(StandbyStore& standby, LogSlot slot) {
   return standby.write_object(get_log_key(slot), share_bytes(encode_object(Seal())), Priority::kControl);
 }
 
+std::vector<std::string_view> list_values(const Segment& segment, OperationType type) {
+  std::vector<std::string_view> values;
+  for (const LogRecord& record : segment.records) {
+    for (const Operation& operation : record) {
+      if (operation.type == type) values.push_back(operation.value);
+    }
+  }
+  return values;
+}
+
 }  // namespace
 
 Task<Status> LogShipper::run() {
@@ -96,6 +106,7 @@ Task<Result<bool>> LogShipper::ship_listed_segments(const Root& root) {
 }
 
 Task<Status> LogShipper::ship_segment(Segment segment) {
+  FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_point(segment.header.slot, segment.header.get_gap_start()));
   FSTORE_CO_RETURN_IF_ERROR(co_await seal_terms_before(segment.header.slot.term));
   FSTORE_CO_RETURN_IF_ERROR(co_await copy_attached_packs(segment));
   FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(kUnknownInFlightCount));
@@ -107,7 +118,8 @@ Task<Status> LogShipper::ship_segment(Segment segment) {
                                                         Priority::kControl)),
                      position_});
   ++next_slot_.sequence;
-  co_return Status();
+  standby_.extend_log_end(next_slot_, position_);
+  co_return co_await apply_leases(segment);
 }
 
 // A seal is copied only with the segment after it, since a collected slot of the source may hold a false one.
@@ -121,20 +133,23 @@ Task<Status> LogShipper::seal_terms_before(Term term) {
 }
 
 Task<Status> LogShipper::copy_attached_packs(const Segment& segment) {
-  std::vector<PackUsage> packs;
-  for (const LogRecord& record : segment.records) {
-    for (const Operation& operation : record) {
-      if (operation.type != OperationType::kAttachPacks) continue;
-      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation.value)) {
-        if (usage.live_bytes > 0) packs.push_back(usage);
-      }
-    }
+  for (const std::string_view value : list_values(segment, OperationType::kAttachPacks)) {
+    auto packs = decode_valid_value<std::vector<PackUsage>>(value);
+    std::erase_if(packs, [](const PackUsage& usage) { return usage.live_bytes == 0; });
+    if (packs.empty()) continue;
+    // The standby's log then has the import's lease, so no primary there uses these names for another import.
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
+    FSTORE_CO_RETURN_IF_ERROR(co_await imports_.provide_packs(std::move(packs)));
   }
-  if (packs.empty()) co_return Status();
-  // The standby's log then has the import's lease, so no primary there uses these names for another import.
-  FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
-  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.copy_packs(packs));
-  for (const PackUsage& usage : packs) copied_packs_.insert(usage.pack);
+  co_return Status();
+}
+
+Task<Status> LogShipper::apply_leases(const Segment& segment) {
+  for (const std::string_view value : list_values(segment, OperationType::kSetLease)) {
+    const auto lease = decode_valid_value<Lease>(value);
+    if (lease.state == Lease::State::kImporting) FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
+    imports_.apply_lease(lease);
+  }
   co_return Status();
 }
 

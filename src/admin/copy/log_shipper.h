@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <deque>
 
+#include "admin/copy/import_shipper.h"
 #include "admin/copy/standby_progress.h"
 #include "admin/copy/standby_store.h"
 #include "runtime/base/task_group.h"
@@ -15,8 +14,10 @@ namespace fstore::copy {
 class LogShipper {
  public:
   // `start` is the point of the standby's checkpoint. The segments after it that the standby has are only compared.
-  LogShipper(StandbyStore& standby, LogPoint start, RetryLimit retry_limit, StandbyProgress& progress)
+  LogShipper(StandbyStore& standby, ImportShipper& imports, LogPoint start, RetryLimit retry_limit,
+             StandbyProgress& progress)
       : standby_(standby),
+        imports_(imports),
         retry_limit_(retry_limit),
         progress_(progress),
         next_slot_(start.next_slot),
@@ -28,8 +29,6 @@ class LogShipper {
 
   // The standby has all segments before this one.
   [[nodiscard]] uint64_t get_stored_sequence() const { return stored_sequence_; }
-  // Returns true once for each imported pack that was copied ahead of the segment that attaches it.
-  bool take_copied_pack(PackId pack) { return copied_packs_.erase(pack) > 0; }
 
  private:
   struct PendingWrite {
@@ -43,16 +42,17 @@ class LogShipper {
   Task<Status> ship_segment(Segment segment);
   Task<Status> seal_terms_before(Term term);
   Task<Status> copy_attached_packs(const Segment& segment);
+  Task<Status> apply_leases(const Segment& segment);
   // Returns once at most `max_count` writes, the last ones, are pending.
   Task<Status> wait_for_writes(size_t max_count);
 
   StandbyStore& standby_;
+  ImportShipper& imports_;
   RetryLimit retry_limit_;
   StandbyProgress& progress_;
   LogSlot next_slot_;
   Position position_;  // Before `next_slot_`.
   uint64_t stored_sequence_;
-  absl::btree_set<PackId> copied_packs_;
   std::deque<PendingWrite> writes_;
   TaskGroup tasks_;
 };

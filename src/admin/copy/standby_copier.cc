@@ -4,6 +4,7 @@
 
 #include "admin/bulk_load/pinned_database.h"
 #include "admin/copy/checkpoint_shipper.h"
+#include "admin/copy/erasure_shipper.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
@@ -36,6 +37,7 @@ class StandbyCopier {
   // Returns only an error.
   Status run() {
     FSTORE_RETURN_IF_ERROR(output_.run_task(supervise_task(checkpoints_.load_catalog(), nullptr)));
+    FSTORE_RETURN_IF_ERROR(output_.run_task(supervise_task(standby_.load_log_end(), nullptr)));
     while (true) {
       if (standby_.get_root()) {
         const Status status = output_.run_task(supervise_task(ship_changes(), nullptr));
@@ -70,16 +72,20 @@ class StandbyCopier {
     if (const std::optional<Root>& stored = standby_.get_root(); stored && stored->checkpoint == root.checkpoint) {
       co_return make_error(ErrorCode::kUnavailable, "the source has no later checkpoint");
     }
+    if (!standby_.get_root()) FSTORE_CO_RETURN_IF_ERROR(co_await skip_erasures(standby_, root.checkpoint.id));
     spdlog::info("copying the checkpoint at position {}", root.checkpoint.point.position);
     co_return co_await checkpoints_.ship_checkpoint(root);
   }
 
   Task<Status> ship_changes() {
-    LogShipper log(standby_, standby_.get_root().value_or(Root()).checkpoint.point, source_.get_retry_limit(),
+    ImportShipper imports(standby_);
+    for (const auto& [id, lease] : checkpoints_.get_leases()) imports.apply_lease(lease);
+    LogShipper log(standby_, imports, standby_.get_root().value_or(Root()).checkpoint.point, source_.get_retry_limit(),
                    progress_);
     TaskGroup tasks;
     Future<Status> log_status = tasks.spawn(log.run());
-    Future<Status> checkpoint_status = tasks.spawn(checkpoints_.run(log));
+    Future<Status> checkpoint_status = tasks.spawn(checkpoints_.run(log, imports));
+    tasks.spawn(ship_erasures(standby_));
     while (!log_status.is_ready() && !checkpoint_status.is_ready()) co_await sleep_for(kStopPollInterval);
     co_return log_status.is_ready() ? log_status.take_value() : checkpoint_status.take_value();
   }

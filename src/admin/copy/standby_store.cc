@@ -5,6 +5,7 @@
 #include "admin/copy/pack_copier.h"
 #include "storage/format/copy_claim.h"
 #include "storage/format/standby.h"
+#include "storage/metadata/history_reader.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -13,10 +14,6 @@ namespace {
 
 constexpr Duration kClaimPollInterval = 1s;
 constexpr Duration kRootUpdatePollInterval = 5ms;
-
-std::string get_standby_location(const Root& source_root) {
-  return std::string(kStandbyLocationPrefix) + source_root.location;
-}
 
 // Removes everything that names the source's nodes, and its history, which the standby lacks.
 Root make_standby_root(Root root) {
@@ -29,6 +26,10 @@ Root make_standby_root(Root root) {
   root.history = {};
   root.ages = {};
   return root;
+}
+
+Task<Status> copy_known_pack(StandbyStore& standby, PackUsage usage) {
+  co_return (co_await standby.copy_pack(usage.pack, usage.total_bytes)).map([](uint32_t /*total_bytes*/) {});
 }
 
 }  // namespace
@@ -104,9 +105,7 @@ Task<Result<Root>> StandbyStore::read_source_root() {
     co_return make_error(ErrorCode::kInvalidArgument, "another database has replaced the one in --store");
   }
   if (!known) co_return root;
-  // Two duplicates with one location differ only in their first positions.
-  if (known->database_id != root->database_id || known->duplicate_id != root->duplicate_id ||
-      known->skip_position_gap(0) != root->skip_position_gap(0) || known->location != get_standby_location(*root)) {
+  if (!is_standby_of(*known, *root)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "--to holds a standby of another database, {:016x}; choose an empty prefix",
                          known->get_public_id(known->location));
@@ -120,6 +119,44 @@ Task<Result<Root>> StandbyStore::read_source_root() {
                          id, known->term);
   }
   co_return root;
+}
+
+Task<Status> StandbyStore::load_log_end() {
+  if (!root_) co_return Status();
+  const Root root = *root_;
+  extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
+  const auto visit_segment = [this](const Segment& segment) {
+    extend_log_end({segment.header.slot.term, segment.header.slot.sequence + 1}, segment.get_end_position());
+    return Status();
+  };
+  const Result<Position> end = co_await retry_request(
+      [&] { return replay_log(store_, root, root.checkpoint.point, {}, visit_segment, {Duration()}); });
+  // A resynchronization replaces a damaged log.
+  if (!is_object_lost(end)) FSTORE_CO_RETURN_IF_ERROR(end);
+  co_return Status();
+}
+
+void StandbyStore::extend_log_end(LogSlot next_slot, Position position) {
+  log_end_slot_ = std::max(log_end_slot_, next_slot);
+  log_end_position_ = std::max(log_end_position_, position);
+}
+
+// A later term continues from the end of the stored log, unless the store has lost that end.
+Status StandbyStore::check_source_point(LogSlot slot, Position position) const {
+  const bool is_earlier = slot.sequence < log_end_slot_.sequence || position < log_end_position_;
+  return slot.term > log_end_slot_.term && is_earlier ? make_lost_log_error(position) : Status();
+}
+
+Status StandbyStore::check_source_gap(PositionGap gap) const {
+  return gap.start < log_end_position_ && log_end_position_ < gap.end ? make_lost_log_error(gap.start) : Status();
+}
+
+Status StandbyStore::make_lost_log_error(Position source_position) const {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the source was rolled back or has lost the end of its log: it has continued from position {}, "
+                    "and lacks segments of the standby, which has position {}; start a primary on the standby, or "
+                    "choose an empty prefix",
+                    source_position, log_end_position_);
 }
 
 Task<Status> StandbyStore::wait_for_claim() {
@@ -173,6 +210,7 @@ Task<Status> StandbyStore::try_replace_root(const Root& root) {
   }
   root_ = root;
   root_etag_ = std::move(etag);
+  extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
   co_return Status();
 }
 
@@ -204,33 +242,40 @@ Task<Status> StandbyStore::compare_object(std::string key, SharedBytes body) {
                        store_.get_key_namespace().qualify_key(key));
 }
 
-Task<Status> StandbyStore::list_packs() {
-  Result<inspect::ObjectSizes> packs =
-      co_await retry_request([&] { return inspect::list_all_objects(store_, "packs/"); });
-  co_return std::move(packs).map([&](inspect::ObjectSizes sizes) { listed_packs_ = std::move(sizes); });
+Task<Status> StandbyStore::list_packs(std::string prefix) {
+  const auto add_pack = [this](const ObjectSummary& object) {
+    if (const std::optional<PackId> pack = parse_pack_key(object.key)) listed_packs_.insert(*pack);
+    return true;
+  };
+  co_return co_await retry_request([&] { return visit_objects(store_, {prefix}, add_pack); });
 }
 
 Task<Status> StandbyStore::copy_packs(std::vector<PackUsage> packs) {
   co_return co_await inspect::run_concurrently(packs.size(), concurrency_,
-                                               [&](size_t index) { return copy_pack(packs[index]); });
+                                               [&](size_t index) { return copy_known_pack(*this, packs[index]); });
 }
 
-Task<Status> StandbyStore::copy_pack(PackUsage usage) {
-  const std::string key = get_pack_key(usage.pack);
-  if (listed_packs_.erase(key) > 0 && co_await read_pack(store_, usage)) co_return Status();
-  const Result<SharedBytes> body = co_await retry_request([&] { return read_pack(source_, usage); });
-  if (!body) co_return make_error(body.error().code, "'{}' of the source: {}", key, body.error().message);
-  FSTORE_CO_RETURN_IF_ERROR(co_await write_object(key, *body));
-  co_return co_await retry_request([&] { return compare_object(key, *body); });
+Task<Result<uint32_t>> StandbyStore::copy_pack(PackId pack, std::optional<uint32_t> total_bytes) {
+  const std::string key = get_pack_key(pack);
+  if (listed_packs_.erase(pack) > 0) {
+    if (const Result<VerifiedBody> kept = co_await read_pack(store_, pack, total_bytes)) co_return kept->total_bytes;
+  }
+  const Result<VerifiedBody> source = co_await retry_request([&] { return read_pack(source_, pack, total_bytes); });
+  if (!source) co_return make_error(source.error().code, "'{}' of the source: {}", key, source.error().message);
+  FSTORE_CO_RETURN_IF_ERROR(co_await write_object(key, source->body));
+  FSTORE_CO_RETURN_IF_ERROR(co_await retry_request([&] { return compare_object(key, source->body); }));
+  co_return source->total_bytes;
 }
 
-Task<Result<SharedBytes>> StandbyStore::read_pack(ObjectStore& store, PackUsage usage) {
-  const Result<StoredObject> object = co_await store.get_object({get_pack_key(usage.pack)});
+Task<Result<StandbyStore::VerifiedBody>> StandbyStore::read_pack(ObjectStore& store, PackId pack,
+                                                                 std::optional<uint32_t> total_bytes) {
+  const Result<StoredObject> object = co_await store.get_object({get_pack_key(pack)});
   FSTORE_CO_RETURN_IF_ERROR(object);
+  const PackUsage usage{pack, total_bytes ? *total_bytes : inspect::find_directory_offset(*object->body)};
   const inspect::PackCheck check =
-      co_await start_pack_check(*verifiers_[usage.pack % verifiers_.size()], object->body, usage);
+      co_await start_pack_check(*verifiers_[pack % verifiers_.size()], object->body, usage);
   if (!check.problems.empty()) co_return make_error(ErrorCode::kCorrupt, "{}", check.problems.front());
-  co_return object->body;
+  co_return VerifiedBody{object->body, usage.total_bytes};
 }
 
 }  // namespace fstore::copy

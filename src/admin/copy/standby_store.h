@@ -5,6 +5,8 @@
 // log, which both write with If-None-Match. The claim stops the copier's roots, and the seal stops its segments.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "admin/inspect/store_access.h"
 #include "storage/format/catalog.h"
 #include "storage/metadata/root_tracker.h"
@@ -23,6 +25,7 @@ class StandbyStore {
 
   [[nodiscard]] ObjectStore& get_store() const { return store_; }
   [[nodiscard]] ObjectStore& get_source() const { return source_; }
+  [[nodiscard]] size_t get_concurrency() const { return concurrency_; }
   RootTracker& get_roots() { return roots_; }
   ErrorReporter& get_errors() { return errors_; }
   // Absent until the first checkpoint has been published.
@@ -30,6 +33,14 @@ class StandbyStore {
 
   // Fails with kInvalidArgument if the source's root does not descend from the standby's.
   Task<Result<Root>> read_source_root();
+  // Finds the end of the standby's log, which the two checks below compare with.
+  Task<Status> load_log_end();
+  // The standby has, or is about to get, the source's log up to `next_slot` and `position`.
+  void extend_log_end(LogSlot next_slot, Position position);
+  // These two fail with kInvalidArgument if the source lacks a part of the standby's log. The source has a segment that
+  // starts at `slot` and `position`, or a checkpoint that ends there.
+  [[nodiscard]] Status check_source_point(LogSlot slot, Position position) const;
+  [[nodiscard]] Status check_source_gap(PositionGap gap) const;
   // Succeeds once a primary has claimed the standby. Fails if the root stays unreadable for the retry timeout.
   Task<Status> wait_for_claim();
 
@@ -42,8 +53,10 @@ class StandbyStore {
   Task<Status> write_object(std::string key, SharedBytes body, Priority priority = Priority::kBackground);
   // Copies and verifies `packs`. Fails with kNotFound if the source has deleted one.
   Task<Status> copy_packs(std::vector<PackUsage> packs);
-  // Lets copy_packs() keep the packs that an earlier run has stored.
-  Task<Status> list_packs();
+  // The same for one pack, whose PackUsage::total_bytes need not be known. Returns that number.
+  Task<Result<uint32_t>> copy_pack(PackId pack, std::optional<uint32_t> total_bytes);
+  // Lets these two keep the packs below `prefix` that an earlier run has stored.
+  Task<Status> list_packs(std::string prefix);
 
   // Repeats `attempt` while a store is unavailable, or damages its replies.
   template <typename Function>
@@ -54,13 +67,18 @@ class StandbyStore {
  private:
   static constexpr Duration kCorruptionTimeout = 10s;
 
+  struct VerifiedBody {
+    SharedBytes body;
+    uint32_t total_bytes = 0;
+  };
+
   Task<Status> claim_prefix(Root source_root);
   Task<Status> replace_root(Term term, std::optional<Root> source_root);
   Task<Status> try_replace_root(const Root& root);
   Task<Status> try_write_object(PutRequest request);
   Task<Status> compare_object(std::string key, SharedBytes body);
-  Task<Status> copy_pack(PackUsage usage);
-  Task<Result<SharedBytes>> read_pack(ObjectStore& store, PackUsage usage);
+  Task<Result<VerifiedBody>> read_pack(ObjectStore& store, PackId pack, std::optional<uint32_t> total_bytes);
+  [[nodiscard]] Status make_lost_log_error(Position source_position) const;
 
   ObjectStore& store_;
   ObjectStore& source_;
@@ -72,7 +90,9 @@ class StandbyStore {
   std::optional<Root> root_;
   std::string root_etag_;  // Of `root_`, or of the placeholder.
   bool is_replacing_root_ = false;
-  inspect::ObjectSizes listed_packs_;
+  LogSlot log_end_slot_;
+  Position log_end_position_ = 0;
+  absl::btree_set<PackId> listed_packs_;
 };
 
 }  // namespace fstore::copy

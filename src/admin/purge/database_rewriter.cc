@@ -44,7 +44,6 @@ class DatabaseRewriter {
         options_(std::move(options)) {}
 
   Task<Result<RewriteSummary>> run() {
-    if (options_.table_prefix) summary_.table_prefixes = {*options_.table_prefix};
     FSTORE_CO_RETURN_IF_ERROR(co_await load_first_checkpoint());
     FSTORE_CO_RETURN_IF_ERROR(co_await delete_expired_rows());
     FSTORE_CO_RETURN_IF_ERROR(co_await merge_tables());
@@ -117,6 +116,8 @@ class DatabaseRewriter {
       tables_.insert(id);
       if (!table.descriptor.runs.empty()) items.push_back({id, estimate_merge_bytes(table.descriptor)});
     }
+    summary_.scope.has_all_tables = options_.table_prefix == "";
+    if (!summary_.scope.has_all_tables) summary_.scope.table_ids.assign(tables_.begin(), tables_.end());
     summary_.selected_table_count = tables_.size();
     summary_.merged_table_count = items.size();
     co_return co_await run_items(PurgeStep::kMerge, items);

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "cluster/checkpoint/purge_request.h"
-#include "storage/format/manifest.h"
+#include "storage/format/purge_deadlines.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::purge {
@@ -28,7 +28,7 @@ struct RewriteSummary {
   size_t merged_table_count = 0;
   size_t rewritten_pack_count = 0;
   uint64_t moved_bytes = 0;
-  std::vector<std::string> table_prefixes;  // RewriteOptions::table_prefix, if it has a value.
+  PurgeScope scope;
 };
 
 // The garbage collector may have deleted an object of an outdated root, so the step is repeated with a newer one.

@@ -43,11 +43,12 @@ uint64_t parse_disk_id(const monitoring::NodeSample& node) {
   return absl::SimpleHexAtoi(node.get_text("cache_disk_id").value_or(""), &id) ? id : 0;
 }
 
-// A node that has just started learns the id from the primary.
+// A node that has just started learns the id from the primary, which a standby lacks.
 uint64_t wait_for_disk_id(client::BlockingClient& connection, Duration poll_interval) {
   for (const TimePoint deadline = BootClock::now() + kNodeTimeout;; std::this_thread::sleep_for(poll_interval)) {
     const monitoring::NodeSample node{connection.fetch_info()};
-    if (!node.info || node.get_number("disk_cache_capacity_bytes") == 0) return 0;
+    if (!node.info || node.get_number("disk_cache_capacity_bytes") == 0 || node.get_number("follows_standby") == 1)
+      return 0;
     if (const uint64_t id = parse_disk_id(node); id != 0 || BootClock::now() >= deadline) return id;
   }
 }
@@ -96,15 +97,36 @@ PurgeReply NodePurger::send_to_primary(const PurgeRequest& request) {
 Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
                                               const std::set<std::string>& forgotten_addresses) {
   FSTORE_RETURN_IF_ERROR(find_nodes());
+  ErasedDisks erased_disks;
+  Result<CacheSummary> summary = erase_nodes(addresses_, checkpoint_id, erased_disks);
+  FSTORE_RETURN_IF_ERROR(summary);
+  Result<std::vector<uint64_t>> disk_ids = find_remaining_disks(erased_disks, forgotten_addresses, *summary);
+  FSTORE_RETURN_IF_ERROR(disk_ids);
+  PendingErasure pending{checkpoint_id, {}, std::move(*disk_ids)};
+  for (const auto& [address, reason] : summary->failed_nodes) pending.addresses.push_back(address);
+  // It is stored even without a node, because it also tells the copiers of standbys about the purge.
+  FSTORE_RETURN_IF_ERROR(database_.retry_request([&] {
+    return database_.wait_for_future(
+        database_.get_store().put_object({std::string(kPendingErasureKey), share_bytes(encode_object(pending))}));
+  }));
+  return summary;
+}
+
+Result<CacheSummary> NodePurger::erase_standby_caches(const std::set<std::string>& addresses, uint64_t checkpoint_id) {
+  ErasedDisks erased_disks;
+  return erase_nodes(addresses, checkpoint_id, erased_disks);
+}
+
+Result<CacheSummary> NodePurger::erase_nodes(const std::set<std::string>& addresses, uint64_t checkpoint_id,
+                                             ErasedDisks& erased_disks) {
   const Result<EtagsByKey> old_etags = read_hot_set_etags();
   FSTORE_RETURN_IF_ERROR(old_etags);
-  spdlog::info("erasing the caches of {} nodes, once their snapshots have expired", addresses_.size());
+  spdlog::info("erasing the caches of {} nodes, once their snapshots have expired", addresses.size());
   std::map<std::string, std::future<Result<uint64_t>>> erasures;
-  for (const std::string& address : addresses_) {
+  for (const std::string& address : addresses) {
     erasures.emplace(address, std::async(std::launch::async, &NodePurger::erase_node, this, address, checkpoint_id));
   }
   CacheSummary summary;
-  ErasedDisks erased_disks;
   std::map<std::string, bool> is_erased;  // By the key of the node's hot set.
   for (auto& [address, erasure] : erasures) {
     const Result<uint64_t> disk_id = erasure.get();
@@ -126,22 +148,7 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
     FSTORE_RETURN_IF_ERROR(
         database_.retry_request([&] { return database_.run_task(erase_hot_set(database_.get_store(), key)); }));
   }
-  Result<std::vector<uint64_t>> disk_ids = find_remaining_disks(erased_disks, forgotten_addresses, summary);
-  FSTORE_RETURN_IF_ERROR(disk_ids);
-  PendingErasure pending{checkpoint_id, {}, std::move(*disk_ids)};
-  for (const auto& [address, reason] : summary.failed_nodes) pending.addresses.push_back(address);
-  return store_pending_erasure(pending).map([&] { return summary; });
-}
-
-Status NodePurger::store_pending_erasure(const PendingErasure& pending) {
-  ObjectStore& store = database_.get_store();
-  const std::string key(kPendingErasureKey);
-  return database_.retry_request([&]() -> Status {
-    if (pending.addresses.empty() && pending.disk_ids.empty())
-      return database_.wait_for_future(store.delete_object(key));
-    return database_.wait_for_future(store.put_object({key, share_bytes(encode_object(pending))}))
-        .map([](const std::string&) {});
-  });
+  return summary;
 }
 
 Result<StoredNodes> NodePurger::read_nodes() {

@@ -38,12 +38,17 @@ class NodePurger {
   // The disks at `forgotten_addresses` that cannot be erased no longer exist, and leave the stored list of nodes.
   // For a disk without an address, the set has its id.
   Result<CacheSummary> erase_caches(uint64_t checkpoint_id, const std::set<std::string>& forgotten_addresses);
+  // For the database client of a standby, which has no list of nodes.
+  Result<CacheSummary> erase_standby_caches(const std::set<std::string>& addresses, uint64_t checkpoint_id);
 
  private:
   // The id of each erased node's disk, by address. It is 0 without a disk.
   using ErasedDisks = std::map<std::string, uint64_t>;
 
   PurgeReply send_to_primary(const PurgeRequest& request);
+  // Also erases the hot sets that these nodes have not replaced, and all others.
+  Result<CacheSummary> erase_nodes(const std::set<std::string>& addresses, uint64_t checkpoint_id,
+                                   ErasedDisks& erased_disks);
   Result<uint64_t> erase_node(const std::string& address, uint64_t checkpoint_id);
   Result<EtagsByKey> read_hot_set_etags();
   Result<StoredNodes> read_nodes();
@@ -52,7 +57,6 @@ class NodePurger {
                                                      const std::set<std::string>& forgotten_addresses,
                                                      CacheSummary& summary);
   Result<size_t> count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks);
-  Status store_pending_erasure(const PendingErasure& pending);
 
   DatabaseClient& database_;
   RewriteOptions options_;

@@ -22,7 +22,7 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   const auto known =
       std::ranges::find(deadlines.entries, summary.clean_checkpoint_id, &PurgeDeadline::clean_checkpoint_id);
   if (known != deadlines.entries.end() && known->first_checkpoint == summary.first_checkpoint &&
-      known->table_prefixes == summary.table_prefixes) {
+      known->scope == summary.scope) {
     const uint64_t deadline_ms = known->start_time_ms + delay_ms;
     const uint64_t now_ms = std::min(get_wall_time_ms(), stored_root->response_time_ms.value_or(UINT64_MAX));
     co_return std::chrono::milliseconds(deadline_ms - std::min(deadline_ms, now_ms));
@@ -30,8 +30,7 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   std::erase_if(deadlines.entries, [&](const PurgeDeadline& deadline) {
     return deadline.clean_checkpoint_id <= root.get_oldest_checkpoint().id;
   });
-  deadlines.entries.push_back(
-      {summary.first_checkpoint, summary.clean_checkpoint_id, start_time_ms, summary.table_prefixes});
+  deadlines.entries.push_back({summary.first_checkpoint, summary.clean_checkpoint_id, start_time_ms, summary.scope});
   request.body = share_bytes(encode_object(deadlines));
   FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
   co_return std::chrono::milliseconds(kStoreTimeResolutionMs + delay_ms);
@@ -44,9 +43,8 @@ Task<Result<std::optional<RewriteSummary>>> read_last_purge(ObjectStore& store) 
   FSTORE_CO_RETURN_IF_ERROR(deadlines);
   if (deadlines->entries.empty()) co_return std::nullopt;
   const PurgeDeadline last = std::ranges::max(deadlines->entries, {}, &PurgeDeadline::clean_checkpoint_id);
-  co_return RewriteSummary{.first_checkpoint = last.first_checkpoint,
-                           .clean_checkpoint_id = last.clean_checkpoint_id,
-                           .table_prefixes = last.table_prefixes};
+  co_return RewriteSummary{
+      .first_checkpoint = last.first_checkpoint, .clean_checkpoint_id = last.clean_checkpoint_id, .scope = last.scope};
 }
 
 }  // namespace fstore::purge

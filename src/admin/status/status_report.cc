@@ -6,6 +6,7 @@
 #include "admin/status/report_values.h"
 #include "admin/status/router_report.h"
 #include "admin/status/tenant_report.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/format_upgrade.h"
 
 namespace fstore::monitoring {
@@ -128,7 +129,8 @@ class StatusBuilder {
     if (!sample_.root) add_problem("cannot read the root: {}", sample_.root.error().message);
     if (!sample_.node_list_status)
       add_problem("cannot read the list of nodes: {}", sample_.node_list_status.error().message);
-    if (sample_.root && !has_primary_ && !is_denied) {
+    const bool is_standby = sample_.root && is_unclaimed_standby(*sample_.root);
+    if (sample_.root && !has_primary_ && !is_denied && !is_standby) {
       add_problem("there is no primary{}",
                   sample_.nodes.size() > 1 ? "" : ", and only it lists the followers; name them with --node");
     }
@@ -146,8 +148,9 @@ class StatusBuilder {
     }
     LogReport log = report_log(previous, sample_);
     for (const std::string& problem : log.problems) add_problem("{}", problem);
-    const char* health = problems_.empty() ? "healthy" : "degraded";
-    if (!has_primary_) health = "no_primary";
+    const char* health = is_standby ? "standby" : "healthy";
+    if (!problems_.empty()) health = "degraded";
+    if (!has_primary_ && !is_standby) health = "no_primary";
     if (!sample_.root || is_denied) health = "unknown";
     return {{"health", health},
             {"database_id", to_json(database_id_)},

@@ -21,7 +21,7 @@ namespace {
 // At most the connections that the client has for deletions, since a DELETE expires in the queue.
 constexpr size_t kMaxConcurrentDeletionCount = 64;
 
-std::string get_contents_key(LeaseId import) { return get_pack_key(get_first_import_pack(import) + UINT32_MAX); }
+std::string get_contents_key(LeaseId import) { return get_pack_key(get_contents_pack(import)); }
 
 Result<FinishedImport> read_staged_import(DatabaseClient& database, LeaseId id) {
   Result<ImportContents> contents = database.retry_request(

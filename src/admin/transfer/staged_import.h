@@ -6,6 +6,9 @@
 
 namespace fstore::transfer {
 
+// The id that names the ImportContents of a staged import. That object is no pack.
+constexpr PackId get_contents_pack(LeaseId import) { return get_first_import_pack(import) + UINT32_MAX; }
+
 struct ImportSummary {
   LeaseId import = 0;
   ImportCommit commit;  // Unset for a staged import.

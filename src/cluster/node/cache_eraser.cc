@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/pending_erasure.h"
@@ -34,9 +32,7 @@ Task<> CacheEraser::run_missed_erasures(ObjectStore& store, std::string address,
     if (!pending || erased_checkpoint_id_ >= pending->checkpoint_id) continue;
     const uint64_t disk_id =
         disk_ == nullptr ? 0 : disk_->get_statistics().get_disk_id(placement.get_placement()->get_own_id());
-    if (std::ranges::count(pending->addresses, address) > 0 || std::ranges::count(pending->disk_ids, disk_id) > 0) {
-      start_erasure(pending->checkpoint_id);
-    }
+    if (pending->names_node(address, disk_id)) start_erasure(pending->checkpoint_id);
   }
 }
 

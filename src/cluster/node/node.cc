@@ -9,6 +9,7 @@
 #include "cluster/store_log/tail_recovery.h"
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/posted_task.h"
+#include "storage/format/standby.h"
 
 namespace fstore {
 namespace {
@@ -184,6 +185,7 @@ NodeStatus Node::get_status() const {
       status.primary_error = primary_verifier_.get_last_error();
     }
     status.stored_format = root->stored_format;
+    status.follows_standby = is_unclaimed_standby(*root);
     status.is_promotable = options_.is_promotable();
     status.log.settings = root->log_nodes;
     status.log.generation = root->generation;

@@ -63,6 +63,7 @@ struct NodeStatus {
   QueueStatistics log_queue;
   LogStatus log;
   bool is_promotable = false;
+  bool follows_standby = false;  // Which has no primary on purpose.
   NodeId node_id = 0;
   NodeId primary_id = 0;      // Of the verified node at `recorded_primary_address`, or 0.
   std::string primary_error;  // Why `primary_id` is 0.

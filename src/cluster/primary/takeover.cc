@@ -16,7 +16,9 @@ namespace {
 
 // Gives a duplicate, whose log ends at `position`, an id and positions of its own.
 Status separate_from_original(Root& root, std::string_view location, Position position, uint64_t random_bits) {
-  const Result<Position> first_position = root.choose_first_position(position, random_bits);
+  // A standby may lack whole terms of its source. The gap includes their positions, which follow the clock.
+  const Position skipped_count = is_standby(root) ? root.choose_term_gap_length(position, get_wall_time_ms()) : 0;
+  const Result<Position> first_position = root.choose_first_position(position + skipped_count, random_bits);
   FSTORE_RETURN_IF_ERROR(first_position);
   const std::string original_location = root.location;
   const uint64_t original_id = root.get_public_id(original_location);

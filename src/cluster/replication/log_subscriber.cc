@@ -6,6 +6,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/format_upgrade.h"
 
 namespace fstore {
@@ -35,7 +36,11 @@ Task<> LogSubscriber::run() {
       connection.cancel_all();
       contact_ = {term};
       verifier_.begin_term(term);
-      connection.spawn(follow_primary(root->primary_address));
+      if (is_unclaimed_standby(*root)) {
+        replica_.membership.observe_connection_failure();  // The disk cache waits for no list of members.
+      } else {
+        connection.spawn(follow_primary(root->primary_address));
+      }
     }
     co_await replica_.roots.get_change_signal().wait_for_change(generation);
   }

@@ -5,13 +5,11 @@
 namespace fstore {
 namespace {
 
-// A table that has another name or is gone by now may have been dropped, or have had the prefix, at the purge.
+// A table that has another name or is gone by now may have been dropped before the purge.
 bool may_be_purged(const Change& change, const PurgeDeadline& purge, const TableNames& current_names) {
   if (change.position > purge.first_checkpoint.point.position) return false;
-  const std::string_view name = change.table->get_name();
-  return std::ranges::any_of(purge.table_prefixes,
-                             [&](const std::string& prefix) { return name.starts_with(prefix); }) ||
-         current_names.find_table(name) != change.table->get_table();
+  const TableId table = change.table->get_table();
+  return purge.scope.contains(table) || current_names.find_table(change.table->get_name()) != table;
 }
 
 }  // namespace

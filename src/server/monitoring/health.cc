@@ -57,6 +57,8 @@ Diagnosis check_store(const HealthInput& input) {
 
 Diagnosis check_staleness(const HealthInput& input) {
   const NodeCondition& node = input.current;
+  // Only the copier knows how far a standby is behind.
+  if (node.status.follows_standby) return {};
   return {exceeds_limit(input, node.staleness, kMaxHealthyStaleness),
           fmt::format("the node was last proven current {} ms ago", to_milliseconds(node.staleness)),
           {{"staleness_ms", to_milliseconds(node.staleness)}, {"position", node.position}}};

@@ -28,6 +28,8 @@ std::string describe_log_error(const LogStatus& log) {
 InfoSection describe_log(const NodeStatus& status) {
   const LogStatus& log = status.log;
   SectionBuilder section("Log");
+  section.add_number("follows_standby", status.follows_standby ? 1 : 0,
+                     "1 on a standby, until a primary starts there.");
   section.add_number("promotable", status.is_promotable ? 1 : 0, "1 if the node is or may become the primary.");
   section.add_text("log_commits_on", log.generation.is_open() ? "log_nodes" : "store");
   section.add_number("log_nodes_configured", log.settings.addresses.size(), "Log nodes that fstore log has named.");

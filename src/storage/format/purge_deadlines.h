@@ -1,6 +1,6 @@
 #pragma once
 
-#include <string>
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -11,6 +11,18 @@ namespace fstore {
 
 inline constexpr std::string_view kPurgeDeadlinesKey = "purges";
 
+// The tables whose deleted and overwritten rows a purge has erased, besides the dropped ones.
+struct PurgeScope {
+  bool has_all_tables = false;
+  std::vector<TableId> table_ids;  // Ascending. Empty if `has_all_tables`.
+
+  [[nodiscard]] bool contains(TableId table) const {
+    return has_all_tables || std::ranges::binary_search(table_ids, table);
+  }
+  bool operator==(const PurgeScope&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.has_all_tables, self.table_ids); }
+};
+
 // When the history has to drop the states that hold the rows of one purge.
 struct PurgeDeadline {
   Checkpoint first_checkpoint;       // What was deleted up to its position is purged.
@@ -18,11 +30,10 @@ struct PurgeDeadline {
   // A Unix time on the store's clock. The deadline follows after the current window and its widest gap between kept
   // checkpoints.
   uint64_t start_time_ms = 0;
-  // The purge covers the dropped tables, and the tables whose names start with one of these.
-  std::vector<std::string> table_prefixes;
+  PurgeScope scope;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.first_checkpoint, self.clean_checkpoint_id, self.start_time_ms, self.table_prefixes);
+    archive(self.first_checkpoint, self.clean_checkpoint_id, self.start_time_ms, self.scope);
   }
 };
 

@@ -14,4 +14,14 @@ inline bool is_standby(const Root& root) { return root.location.starts_with(kSta
 // False from the first claim on, after which no `fstore copy` can replace the root.
 inline bool is_unclaimed_standby(const Root& root) { return is_standby(root) && root.primary_address.empty(); }
 
+inline std::string get_standby_location(const Root& source) {
+  return std::string(kStandbyLocationPrefix) + source.location;
+}
+// Two duplicates with one location differ only in their first positions.
+inline bool is_standby_of(const Root& standby, const Root& source) {
+  return standby.database_id == source.database_id && standby.duplicate_id == source.duplicate_id &&
+         standby.skip_position_gap(0) == source.skip_position_gap(0) &&
+         standby.location == get_standby_location(source);
+}
+
 }  // namespace fstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "admin/copy/standby_store.h"
+#include "runtime/base/task_group.h"
+
+namespace fstore::copy {
+
+// Copies the packs of imports while they are being uploaded, because the log after a commit waits for all of them.
+class ImportShipper {
+ public:
+  explicit ImportShipper(StandbyStore& standby) : standby_(standby) {}
+
+  // The standby's log or checkpoint must have the lease, so that no primary there uses its names for another import.
+  void apply_lease(const Lease& lease);
+  // Afterwards the standby has `packs`, which one record attaches. Fails with kNotFound if the source has deleted one.
+  Task<Status> provide_packs(std::vector<PackUsage> packs);
+  // Returns true once for each pack of provide_packs().
+  bool take_provided_pack(PackId pack) { return provided_packs_.erase(pack) > 0; }
+
+ private:
+  struct Import {
+    bool is_committing = false;
+    absl::btree_map<PackId, uint32_t> total_bytes;  // Of the packs that have been copied.
+    TaskGroup task;
+  };
+
+  Task<> follow_import(LeaseId id, Import& import);
+  Task<Status> copy_uploaded_packs(std::string prefix, Import& import);
+  Task<Status> copy_uploaded_pack(PackId pack, Import& import);
+
+  StandbyStore& standby_;
+  absl::btree_set<PackId> provided_packs_;
+  std::map<LeaseId, Import> imports_;  // The open ones.
+};
+
+}  // namespace fstore::copy
