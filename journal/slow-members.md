@@ -97,3 +97,12 @@ Seed 27210 of the simulation took 5.5 s to adopt beside a member with a slow pro
 healthy peers had waited for that member, so they were late too. With several late peers a node blamed the store, and waited for all of
 them again. It now does not wait for a late peer that is behind all other late ones. Dropping the rule about the store also passes that
 seed, but would let every node download every pack from a store that is already slow.
+
+## A node that waited for its own backfill
+
+In seed 30898, a node took 4.65 s to adopt. It had started on a clone of a disk, so it had no roles when a checkpoint arrived. Its disk therefore treated the new pack as a backfill. The node then got a new id,
+became the pack's only expected holder, and waited for its own copy, which was never late because only peers could be. A backfill needs a grant from the primary, which arrives on the replication stream.
+That stream kept ending, because the overlay was full until the adoption. The cycle lasted until the request gave up after 4 s.
+
+A pack also becomes a backfill if its role changes twice, or if its download fails with "not found". Making it urgent again in each case would take three rules. Instead, the node's own disk now gets
+the same 0.7 s as a peer, after the disk's own wait for its urgent packs. The seed passes on its commit with this change, and `OwnDiskTest` fails without it.

@@ -73,7 +73,8 @@ Task<> LivePacks::wait_for_copies(std::vector<PackId> packs, TimePoint deadline)
     record_rare_branch("adoption waits for a peer");
     co_await copies_.get_change_signal().wait(std::min({deadline, late_time, get_current_time() + kPollInterval}));
     if (get_current_time() < late_time) continue;
-    std::erase_if(packs, is_finished);
+    // The own disk may only backfill the pack. That can need the replication stream, which can wait for this adoption.
+    std::erase_if(packs, [&](PackId pack) { return is_finished(pack) || !watcher_.is_peer_copy_expected(pack); });
     watcher_.record_late_copies(packs);
     late_time = get_current_time() + kLateCopyTime;
   }

@@ -232,6 +232,11 @@ Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
   return holders;
 }
 
+bool PeerWatcher::is_peer_copy_expected(PackId pack) const {
+  return std::ranges::any_of(list_expected_holders(pack),
+                             [&](const Member* member) { return find_peer(*member) != nullptr; });
+}
+
 void PeerWatcher::record_late_copies(std::span<const PackId> packs) {
   for (const PackId pack : packs) {
     for (const Member* member : list_expected_holders(pack)) {

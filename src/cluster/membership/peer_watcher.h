@@ -37,6 +37,8 @@ class PeerWatcher {
   [[nodiscard]] bool is_substitute(PackId pack) const;
   // True if a healthy member is going to store a pack that has no copy yet.
   [[nodiscard]] bool is_copy_expected(PackId pack) const { return !list_expected_holders(pack).empty(); }
+  // The same for the members other than this node.
+  [[nodiscard]] bool is_peer_copy_expected(PackId pack) const;
   // True if a peer that ranks before this node holds the pack. Of two holders, at most one thus drops its copy.
   [[nodiscard]] bool is_redundant(PackId pack) const;
 

@@ -94,6 +94,21 @@ TEST_F(JoiningMemberTest, PacksOfMemberWithoutAnyReplyGetSubstitutesBeforeTheirA
   EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
 }
 
+using OwnDiskTest = SharedCacheFixture;
+
+TEST_F(OwnDiskTest, AdoptionDoesNotWaitForAPackThatHasBecomeABackfill) {
+  create_database(1);
+  start_followers(1, 1);
+  wait_for_fills();
+  get_store(1).add_fault_rule({kGet, "packs/", StoreFault::kFailRequest, ErrorCode::kNotFound});
+
+  commit_write({"TABLE.CREATE", "new"});
+  fill_table("new", 1000, 'b');
+  const Position position = get_snapshot(0)->point.position;
+  ASSERT_TRUE(run_until([&] { return read_stored_root().checkpoint.point.position >= position; }));
+  EXPECT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint.point.position >= position; }, 1500ms));
+}
+
 INSTANTIATE_TEST_SUITE_P(Follower, SlowMemberTest,
                          testing::Combine(testing::Values(Fault::kHungDisk, Fault::kSlowDisk, Fault::kSlowUplink,
                                                           Fault::kSlowLink, Fault::kPause),
