@@ -118,6 +118,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} publishes no checkpoints. Writes stop when its overlay is full."
 
+      - alert: FstoreClockSkew
+        expr: fstore_expiry_clock_skew_seconds > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of {{ $labels.instance }} and the store differ, so rows expire {{ $value | humanizeDuration }} late."
+
       - alert: FstoreStoreFailing
         expr: fstore_store_failing == 1
         for: 2m

@@ -388,12 +388,14 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_router_reads_total": "0+100000",
         "fstore_router_reads_refused_total": "0+1",
         "fstore_router_has_primary": "1+0",
+        "fstore_expiry_clock_skew_seconds": "1+0",
         "fstore_follows_standby": "0+0",
         "fstore_standby_lag_seconds": "1+0",
     }
     failures = {
         "FstoreNodeDown": {"up": "0+0"},
         "FstoreStandbyBehind": {"fstore_standby_lag_seconds": "0+60"},
+        "FstoreClockSkew": {"fstore_expiry_clock_skew_seconds": "10+0"},
         "FstoreNoPrimary": {"fstore_primary": "0+0"},
         "FstorePrimaryFlapping": {"fstore_term": "1+1"},
         "FstoreNodeNotReady": {"fstore_ready": "0+0"},
