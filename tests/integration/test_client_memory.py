@@ -1,6 +1,7 @@
 """No client can take a node's resident memory beyond the bound in docs/caching.md, or stop it from serving others."""
 
 import random
+import re
 import resource
 import socket
 import struct
@@ -251,6 +252,7 @@ def build_hostile_requests(large_row_count):
     short_commands += b"EXPORT.END 1,SNAPSHOT.BEGIN,SNAPSHOT.END,MULTI,EXEC,DISCARD,PROMOTE,REPLICATE,QUIT,HELLO 3,"
     short_commands += b"LINK 0 0 0,STRING.CALL 0 0 GET a,STRLEN a,TYPE a,KEYS *,DBSIZE,FLUSHDB,GETDEL a,"
     short_commands += b"GETEX a,INCRBY a 1,DECRBY a 1,PSETEX b 1 v,PTTL a,PERSIST a,PEXPIREAT a 1,"
+    short_commands += b"GET a,DEL a,TTL a,INCR a,DECR a,SETEX b 1 v,EXPIRE a 99,PEXPIRE a 99000,EXPIREAT b 1,"
     short_commands += b"ROLE,TOPOLOGY,SLOWLOG GET -1,CLIENT LIST,PURGE REWRITE 1 1,LOG.WAIT 1,LOG.READ 0 WAIT 0"
     conditions = b"".join(encode_command(["ROW.CAS", "large", key + "x", "ABSENT", "DEL"]) for key in large_keys)
     return [
@@ -308,7 +310,8 @@ def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
     with node.connect() as client:
         command_names = client.call("COMMAND", "LIST")
         process_id = client.get_info()["process_id"]
-    assert [name for name in command_names if not any(name.upper() in request[:100] for request in requests)] == []
+    sent_names = {re.match(rb"(\*\d+\s+\$\d+\s+)?(\S*)", request[:100])[2] for request in requests}
+    assert [name for name in command_names if name.upper() not in sent_names] == []
 
     bound_bytes = PRIMARY_BOUND_BYTES if role == "primary" else BOUND_BYTES
     # An allocation beyond the cap fails, which ends the node. It counts address space, not all of which is resident.

@@ -232,6 +232,7 @@ class Simulation {
     TimePoint deadline = get_current_time() + kRecoveryTimeout;
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_all_replies(deadline));
     size_t min_run_count = store_.count_runs();
+    TimePoint serving_deadline = deadline;
     for (Term written_term = 0;; co_await sleep_for(kInspectionInterval)) {
       // With packs of a few rows, a backlog takes hundreds of merge steps, each of which leaves new garbage.
       if (written_term != 0 && store_.count_runs() < min_run_count) {
@@ -244,6 +245,14 @@ class Simulation {
                              store_.get_root().term, max_term);
       }
       if (status || get_current_time() >= deadline) co_return status;
+      // Only garbage may outlast the first deadline.
+      if (get_current_time() < serving_deadline) continue;
+      serving_deadline = kNoDeadline;
+      record_rare_branch("merges outlast the recovery timeout");
+      for (size_t index = 0; index < options_.roles.size(); ++index) {
+        if (cluster_.get_node(index).is_running() && options_.roles[index] != StartupRole::kCacheOnly)
+          FSTORE_CO_RETURN_IF_ERROR(co_await read_tables(index, deadline));
+      }
     }
   }
 
@@ -376,11 +385,15 @@ class Simulation {
   }
 
   Task<Status> read_database(size_t index, TimePoint deadline) {
-    constexpr size_t kLimit = 100'000;
     const std::shared_ptr<const Snapshot> snapshot = cluster_.get_node(index).get_node().get_engine().get_snapshot();
     if (!snapshot || snapshot->checkpoint != store_.get_root().checkpoint) {
       co_return make_error(ErrorCode::kUnavailable, "node{} has not adopted the newest checkpoint", index);
     }
+    co_return co_await read_tables(index, deadline);
+  }
+
+  Task<Status> read_tables(size_t index, TimePoint deadline) {
+    constexpr size_t kLimit = 100'000;
     ConnectionHistory& connection = workload_.open_connection(index);
     connection.send_request({.type = Request::Type::kList, .limit = kLimit, .is_latest = true});
     for (const auto& [name, table] : store_.get_model().list_tables(store_.get_model().get_position())) {

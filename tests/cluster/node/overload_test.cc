@@ -71,7 +71,10 @@ TEST_F(OverloadTest, SmallWritesCommitWhileSeveralClientsFloodTheSameTable) {
   }
   // The order of arrival decides which clients get the room that is left.
   const auto is_refused = [&](const Future<Response>& reply) {
-    return wait_for_reply(reply).value.text.find("faster than checkpoints") != std::string::npos;
+    const Response response = wait_for_reply(reply);
+    if (response.get_position()) return false;
+    EXPECT_THAT(response.value.text, testing::HasSubstr("faster than checkpoints"));
+    return true;
   };
   EXPECT_GT(std::ranges::count_if(replies, is_refused), replies.size() * 3 / 4);
   EXPECT_LT(get_snapshot(0)->get_overlay_bytes(), 3 * kMiB);

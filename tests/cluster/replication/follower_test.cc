@@ -1,4 +1,5 @@
 #include "cluster/node/cluster_fixture.h"
+#include "cluster/store_log/tail_recovery.h"
 
 namespace fstore::simulation {
 namespace {
@@ -14,13 +15,14 @@ class FollowerTest : public ClusterFixture {
 
   // Restarts node 1 and returns the number of sequential store requests before it serves.
   int64_t count_cold_start_rounds() {
-    constexpr Duration kLatency = 400ms;  // Above the one wait for the nodes that it cannot reach.
+    constexpr Duration kLatency = 100ms;
     get_cluster().isolate_node(1);
     get_store(1).set_latency(kLatency);
     const TimePoint start_time = get_time();
     restart_node(1);
     get_node(1).crash();
-    return (get_time() - start_time) / kLatency;
+    // It also waits once for the nodes that it cannot reach.
+    return (get_time() - start_time - kTailQueryTimeout) / kLatency;
   }
 };
 
