@@ -1,6 +1,6 @@
 # Review of the tests that changed after 0.4.0
 
-A model that had no part in those changes read every hunk that removes a line from a test, from b3c4af91 to a8cbd76d. It did not read the changes of the harness and the fixtures.
+A model that had no part in those changes read every hunk that removes a line from a test, from b3c4af91 to a8cbd76d. A [second review](#the-second-review) covers the later changes, the harness and the fixtures.
 
 ## Strictness that was lost
 
@@ -41,3 +41,35 @@ No scenario or audit is skipped with `--log-nodes` any more. Of about 270 tests 
 | Two tests are about reading the store's log without a primary | They keep log nodes off. |
 | A rolled-back or duplicated root names an erased generation | The tests accept the loss, as the manual now says. |
 | Scenarios expected proofs from the store, or writes that fail without it | With log nodes they demand a refusal or the complete answer, and writes and `LATEST` during an outage. |
+
+## The second review
+
+Another model that had no part in the changes read the hunks that remove a check, from a8cbd76d to 0e94245a, including those of tests that were added in that range.
+It also read the changes of the harness, `tests/support` and the fixtures' builder since b3c4af91. It did not review the changed Promela model beyond its assertions, or the
+simulation's request generator. The product passes every restored check.
+
+| Change | Loss | Now |
+| --- | --- | --- |
+| The cold start's rounds were counted at a latency of 400 ms instead of 100 ms, to absorb a new wait of 300 ms | Further waits of up to 499 ms passed the limit of 4 rounds, and growth of up to 99 ms passed as equal | 100 ms again, and the test subtracts `kTailQueryTimeout`. A start takes 3 rounds. |
+| The simulation's recovery timeout starts again while runs are merged | That also postponed the check that every node serves | Every node must answer `LATEST` and scan all tables after the first 90 s. None of 10,000 runs takes that long; with 15 s, 115 of 800 reached the check and passed. |
+| The flood test counts refusals instead of checking the last write | A quarter of the writes could fail with any error | Each write commits or is refused as too fast. |
+| The mix of hostile requests got the string commands | Its check of completeness searched for substrings, so `PSETEX` stood for `SETEX`. Nine commands were never sent on their own. | It compares each request's command name, and has the nine. |
+
+| Change that stands | Why |
+| --- | --- |
+| `CostFollowsTheScope` gives the dropped table a shared pack | Only the setup changed. The counts of rewritten packs are the same. |
+| The test of a slow link no longer measures 4 s | It was an expected failure that could not fail. It now demands `UNAVAILABLE` and an absent row, and a test in virtual time demands the reply between 3.4 and 3.6 s. |
+| `KeepsAPipelineOnOneConnection` and two timing tests no longer saturate the thread | The rule now holds without saturation, and the first test uses 16 tenants. |
+| `spread_reads` gets its second node from a refusal | A pipeline no longer spreads by itself. Its four callers still get replies out of order, and their assertions are unchanged. |
+| The router's fake nodes report saturation | A new test covers a backlog without that report. |
+| `LogClockTest` no longer expects the store's time as the first log time if the wall clock is behind | It now expects the earlier clock, as the manual says, so rows can only expire late. |
+| The lease audit ignores leases that only log nodes have | No client is told of them, which `LeaseIsBegunAndRenewedOnlyOnceTheStoreHasThat` checks. |
+| It judges a lease by the true time if the primary's clock is ahead | The client still gets its whole duration. |
+| The auditors allow batches before the root names their generation | Only within a term that has opened one. The switch must then continue the committed log without a gap. |
+| The history checker needs no write for a record without effect | The model rejects a falling log time, and the sweep of a row that has not expired. |
+| A restarted node's monotonic clock no longer goes back | Nodes still differ in both directions. A clock that restarts lower after a reboot is not simulated any more. |
+| `SELECT 16` instead of `SELECT 1` is the error | 0 to 15 are valid now, and the comparison with Valkey covers 15, 16 and -1. |
+| Tests of an outdated root delete the last segments themselves | The collector now keeps them while backups are refused, which has two tests. |
+| The replay of failing seeds was deleted | The seeds were fixed, and their causes got unit tests or the rule above. |
+| With log nodes, the final comparison starts a primary instead of a follower | Only a takeover reads the log nodes. |
+| The memory store lets deletions expire | The suspicion was that this hides late deletions on stores without that expiry. With it turned off, the tests of nodes and replication pass. So do 10,000 simulated runs, half of them without it, but none of those delays a deletion beyond its expiry. |
