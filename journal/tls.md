@@ -46,3 +46,26 @@ Readers come first, so nice 10 stays. Its cost showed on a machine with about 35
 reads of 250 new TLS connections were up to 1.6 s late. Neither setting keeps p99 under 5 ms on shared CPUs, presumably
 because a waking reader waits for the end of a time slice. A short slice for these threads (`sched_setattr`, Linux 6.12)
 is the next thing to try. Password hashes ran on the same CPUs at nice 10 in both rows.
+
+## Many new connections
+
+4,000 new connections a second failed at a router. The handshake thread's CPU time per connection, with OpenSSL 3.0.19 on a busy machine, in three runs each:
+
+| Key exchange that the client offers | Certificate | Full, in µs | Resumed |
+| --- | --- | --- | --- |
+| P-384 | ECDSA P-256 | 3,890 to 4,310 | 3,850 to 4,520 |
+| P-256 | ECDSA P-256 | 790 to 880 | 820 to 850 |
+| P-256 | RSA 2048 | 1,050 to 1,110 | 630 to 760 |
+
+So the client's group decides. OpenSSL 3.0 has no optimized P-384: one operation takes 1.0 ms, against 0.06 for P-256 and 0.04 for X25519. The test machine's configuration makes every client
+offer P-384 first, the load generator too. The server accepts the group of the client's key share if the system allows it, and `fstore bench --tls-groups X25519` offers another one.
+
+| Option | Verdict |
+| --- | --- |
+| The server insists on X25519 | Rejected. It would override the system's policy, such as FIPS or a post-quantum group, and cost such clients a round trip. |
+| Resumption in the generator | Not built. The server issues tickets, but TLS 1.3 repeats the key exchange, so only the signature is saved. |
+| Resumption without a key exchange | Rejected. It gives up forward secrecy. |
+| `SSL_MODE_NO_AUTO_CHAIN` | No gain: 810 to 870 µs. |
+| **The newest queued handshake starts first** | Chosen. In the order of arrival, an overloaded server works for the clients that are about to time out. |
+
+With X25519 the profile is flat: libcrypto has 53% of the thread's samples, the kernel 25% and libssl 8%.

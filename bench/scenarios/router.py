@@ -1,6 +1,7 @@
 """Compares the router with direct connections and with HAProxy."""
 
 import argparse
+import json
 import math
 import os
 import re
@@ -164,7 +165,10 @@ def measure_cost(system: System) -> Phases:
 
 def measure_logins(system: System) -> Phases:
     yield "open-connections", measure_proxied_workload(system, {"connection-rate": 0})
-    yield "new-connections", measure_proxied_workload(system, {})
+    metrics = measure_proxied_workload(system, {})
+    series = json.loads(Path(metrics["report_path"]).read_text())["series"]
+    plain_p99_ms = max(point["plain_read_p99_ms"] for point in series if point["second"] > 0)
+    yield "new-connections", metrics | {"worst_second_plain_p99_ms": plain_p99_ms}
 
 
 def measure_hot_table(system: System) -> Phases:
@@ -331,7 +335,10 @@ HALF_FLEET = Scenario(
 LOGINS = Scenario(
     "2,000 users with TLS, on open connections and with 20,000 new ones a second",
     measure_logins,
-    ["reads_per_s", "p99_ms", "first_read_p99_ms", "failed_reads", "proxy_cores", "upstream_connections"],
+    [
+        *("reads_per_s", "p99_ms", "first_read_p99_ms", "worst_second_plain_p99_ms"),
+        *("failed_reads", "proxy_cores", "upstream_connections"),
+    ],
     COST.defaults
     | {
         "systems": ["fstore"],

@@ -163,6 +163,18 @@ def test_stalled_handshakes_do_not_keep_clients_out(secure):
         assert secure.get_info(primary)["tls_handshake_failures_total"] > 0
 
 
+def test_newest_queued_handshake_starts_first(secure):
+    primary = secure.start_primary(threads=1, auth_timeout="1h")
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    active_limit = 1024
+    with ExitStack() as resources:
+        for _ in range(6 * active_limit):
+            resources.enter_context(socket.create_connection((LOOPBACK, primary.port))).sendall(b"\x16\x03\x01")
+        # In the order of arrival, all stalled handshakes would have timed out by now.
+        assert secure.connect(primary.port, "admin").get_info()["tls_handshake_failures_total"] < 5 * active_limit
+
+
 def test_connection_without_a_login_is_closed_after_the_timeout(secure):
     primary = secure.start_primary(auth_timeout="1s")
     authenticated = secure.connect(primary.port, "admin")

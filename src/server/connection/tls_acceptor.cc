@@ -118,9 +118,10 @@ void TlsAcceptor::advance_handshake(Handshake& handshake) {
 }
 
 // The first step runs from the loop, so that handshakes that can finish do not wait behind all that can start.
+// The newest starts first: under overload, the client of the oldest would time out after the CPU time was spent.
 void TlsAcceptor::start_queued_handshakes() {
   while (!queued_.empty() && active_.size() < max_active_count_) {
-    Handshake& handshake = queued_.front();
+    Handshake& handshake = queued_.back();
     if (has_event(handshake.socket, POLLRDHUP)) {
       fail_handshake(handshake, "the client disconnected while its handshake was queued");
       continue;
@@ -143,7 +144,7 @@ void TlsAcceptor::close_expired_handshakes() {
   loop_.start_timer(now + kExpiryCheckInterval, [this] { close_expired_handshakes(); });
 }
 
-// Under overload, the handshakes that start are the oldest. If their time in the queue counted, none would finish.
+// The time in the queue does not count toward the handshake, so that one that has started can finish.
 bool TlsAcceptor::is_expired(const Handshake& handshake, TimePoint now) const {
   if (handshake.list != &active_) return handshake.accept_time <= now - timeout_;
   if (handshake.start_time <= now - timeout_) return true;
