@@ -108,6 +108,7 @@ Task<Status> PackFiller::wait_for_new_packs() {
       if (awaits_disk && (is_stalled || (has_peer_copy && is_refusing()))) {
         record_rare_branch("adoption does not wait for the disk");
         refusal_time_ = now;
+        overdue_packs_.insert(pack);
         tracker_.finish_new_pack(pack);
       } else {
         is_waiting = true;
@@ -132,6 +133,8 @@ void PackFiller::rank_packs() {
     next_decay_time_ = ranking_time_ + kDecayInterval;
     index_.halve_read_counts();
     std::erase_if(retries_, [&](const auto& entry) { return !index_.find_pack(entry.first); });
+    std::erase_if(overdue_packs_,
+                  [&](PackId pack) { return !index_.find_pack(pack).value_or(PackState()).needs_fill(); });
   }
   for (Backfills& backfills : backfills_) {
     backfills.candidates = ranking_.rank_missing_packs(backfills.group);
@@ -292,8 +295,10 @@ Task<Status> PackFiller::copy_pack(PackFetch fetch, PackFile::Allocation allocat
   if (const auto entry = retries_.find(fetch.pack); entry != retries_.end()) entry->second.awaits_store = false;
   index_.set_buffer(fetch.pack, *bytes);
   changed_.notify_all();
-  // Reads of a pack that no disk has go to the store, which is slower than a busy device.
-  const bool is_paced = !fetch.is_urgent && index_.find_pack(fetch.pack).value_or(PackState()).role == PackRole::kOwner;
+  // Reads of a pack that no disk has go to the store, which is slower than a busy device. Overdue packs can arrive
+  // faster than the pacer's lowest rate, and the disk would then never catch up.
+  const bool is_paced = !fetch.is_urgent && !overdue_packs_.contains(fetch.pack) &&
+                        index_.find_pack(fetch.pack).value_or(PackState()).role == PackRole::kOwner;
   const Status status = co_await file_.write_pack(fetch.pack, allocation, std::move(*bytes), is_paced);
   if (!status) {
     health_.report_error(status.error());

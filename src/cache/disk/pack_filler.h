@@ -93,6 +93,7 @@ class PackFiller {
   TimePoint checkpoint_time_ = kDistantPast;
   bool is_catching_up_ = false;  // The first backfills are urgent.
   std::optional<Error> new_pack_error_;
+  std::set<PackId> overdue_packs_;  // Were new, until an adoption stopped waiting for them.
   std::map<PackId, Retry> retries_;
   Retry backfill_retry_;  // After a failed copy, backfills run one at a time until any copy succeeds.
 

@@ -21,7 +21,7 @@ class DiskFixture : public testing::Test {
   struct Process {
     explicit Process(DiskFixture& fixture)
         : executor(fixture.scheduler_.create_executor()),
-          cache(fixture.options_, executor, fixture.disk_, fixture.fill_store_, errors),
+          cache(fixture.options_, executor, fixture.disk_, fixture.fill_store_, errors, fixture.supplier_.get()),
           fetcher(executor, executor, fixture.read_store_, memory, {&cache.get_source()}) {}
 
     VirtualExecutor& executor;
@@ -143,6 +143,7 @@ class DiskFixture : public testing::Test {
   MemoryObjectStore read_store_{bucket_, 20ms};
   MemoryDisk disk_{environment_executor_};
   DiskCacheOptions options_;
+  std::unique_ptr<PackSupplier> supplier_;  // Optional.
   std::vector<PackUsage> catalog_;
   std::map<PackId, std::vector<PageReference>> pages_;
 

@@ -173,6 +173,27 @@ TEST_F(PackFillerTest, CheckpointDoesNotWaitForAHungDisk) {
   EXPECT_TRUE(wait_for_coverage());
 }
 
+TEST_F(PackFillerTest, PacksThatAnAdoptionDidNotWaitForAreNotPaced) {
+  struct SecondCopySupplier final : PackSupplier {
+    using PackSupplier::PackSupplier;
+    [[nodiscard]] PackRole get_role(PackId /*pack*/) const override { return PackRole::kOwner; }
+  };
+  constexpr size_t kBlockCount = kMiB / 2 / kDiskBlockBytes;
+  supplier_ = std::make_unique<SecondCopySupplier>(fill_store_);
+  options_.capacity_bytes = get_capacity_bytes(140 * kBlockCount);
+  options_.fill.buffer_bytes = kMaxPackBytes;
+  add_packs(1);
+  start_and_fill();
+  std::vector<PackUsage> new_packs;
+  for (PackId pack = 2; pack < 130; ++pack) new_packs.push_back(upload_pack(pack, kBlockCount));
+  disk_.hang();
+  ASSERT_TRUE(add_checkpoint(new_packs));
+  disk_.resume();
+  disk_.get_behavior().read_latency = 3ms;
+  run_reads(1500ms, 1ms, [] { return 1; });  // The pacer would need 2 s for the 64 MiB.
+  EXPECT_EQ(get_statistics().get_coverage_percent(), 100);
+}
+
 TEST_F(PackFillerTest, HotPacksDisplaceColdOnesAsTheHotSetMoves) {
   options_.capacity_bytes = get_capacity_bytes(20);
   add_packs(20, 2);
