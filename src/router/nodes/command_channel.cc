@@ -9,9 +9,15 @@ constexpr size_t kMaxReplyBytes = kMiB;
 
 }  // namespace
 
-CommandChannel::CommandChannel(std::unique_ptr<Stream> stream, Signal& changed)
-    : stream_(std::move(stream)), changed_(changed) {
+Task<Status> CommandChannel::connect(StreamTransport& transport, std::string address, Duration timeout) {
+  Result<std::unique_ptr<Stream>> stream = co_await transport.connect(std::move(address), get_current_time() + timeout);
+  FSTORE_CO_RETURN_IF_ERROR(stream);
+  stream_ = std::move(*stream);
   stream_->set_handler(*this);
+  if (std::string login = transport.get_login_command(); !login.empty()) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await call_command(std::move(login), get_current_time() + timeout));
+  }
+  co_return Status();
 }
 
 void CommandChannel::send_command(std::string_view command) {

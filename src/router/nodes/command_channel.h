@@ -12,8 +12,10 @@ namespace fstore::router {
 class CommandChannel final : private Stream::Handler {
  public:
   // `changed` is notified when is_finished() becomes true.
-  CommandChannel(std::unique_ptr<Stream> stream, Signal& changed);
+  explicit CommandChannel(Signal& changed) : changed_(changed) {}
 
+  // Connects, and logs in as the router's own user. `timeout` applies to each of the two. Precedes the other calls.
+  Task<Status> connect(StreamTransport& transport, std::string address, Duration timeout);
   // `command` is encoded.
   void send_command(std::string_view command);
   // True once the reply is complete or the connection has failed.

@@ -5,16 +5,12 @@
 #include "router/nodes/affinity.h"
 
 namespace fstore::router {
-namespace {
 
-// Most calls only load, so the threads keep sharing the cache line.
 void raise_position(std::atomic<Position>& target, Position position) {
   Position current = target;
   while (current < position && !target.compare_exchange_weak(current, position)) {
   }
 }
-
-}  // namespace
 
 void TenantSet::add_tenant(std::string_view name) {
   if (has_all_tenants_) return;

@@ -11,6 +11,9 @@
 
 namespace fstore::router {
 
+// Atomically. Most calls only load, so the threads keep sharing the cache line.
+void raise_position(std::atomic<Position>& target, Position position);
+
 // The tenants of one request, as indexes into DeliveredPositions. A hash collision or an overflow adds tenants, which
 // can make a read wait, but never lets it go backward.
 class TenantSet {

@@ -48,13 +48,9 @@ Task<> Link::connect() {
 
 Task<Result<std::unique_ptr<Stream>>> Link::open_stream() {
   const TimePoint deadline = get_current_time() + kNodeTimeout;
-  Result<std::unique_ptr<Stream>> stream = co_await pool_.transport_.connect(node_->address, deadline);
-  FSTORE_CO_RETURN_IF_ERROR(stream);
   Signal changed;
-  CommandChannel channel(std::move(*stream), changed);
-  if (std::string login = pool_.transport_.get_login_command(); !login.empty()) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await channel.call_command(std::move(login), deadline));
-  }
+  CommandChannel channel(changed);
+  FSTORE_CO_RETURN_IF_ERROR(co_await channel.connect(pool_.transport_, node_->address, kNodeTimeout));
   // The threads of a router have consecutive seeds, so their first links go to different readers.
   const uint64_t reader_index = pool_.options_.random_seed * UpstreamPool::kMinLinkCount + index_;
   std::string command;

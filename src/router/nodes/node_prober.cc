@@ -45,12 +45,8 @@ Task<> NodeProber::run() {
 
 Task<Status> NodeProber::probe_until_failure() {
   request_time_ = get_current_time();
-  Result<std::unique_ptr<Stream>> stream = co_await transport_.connect(node_.address, request_time_ + kNodeTimeout);
-  FSTORE_CO_RETURN_IF_ERROR(stream);
-  CommandChannel channel(std::move(*stream), changed_);
-  if (std::string login = transport_.get_login_command(); !login.empty()) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await channel.call_command(std::move(login), get_current_time() + kNodeTimeout));
-  }
+  CommandChannel channel(changed_);
+  FSTORE_CO_RETURN_IF_ERROR(co_await channel.connect(transport_, node_.address, kNodeTimeout));
   round_trip_count_ = 0;
   TimePoint report_time = kDistantPast;
   const auto get_due_time = [&] {

@@ -35,8 +35,8 @@ bool CommandDispatcher::try_start_request(const Request& request) {
   if (command.group == CommandGroup::kWrite && !reads_.get_pinned_position()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
   if (is_diagnostic_command(command, request.arguments)) return try_start_diagnostic_command(request);
-  if (command.id == CommandId::kLogWait) return try_start_log_wait(request);
-  if (command.id == CommandId::kLogRead) return try_start_log_read(request);
+  if (command.id == CommandId::kLogWait) return try_start_log_command(request, RequestType::kLogWait);
+  if (command.id == CommandId::kLogRead) return try_start_log_command(request, RequestType::kLogRead);
   return try_execute_locally(request);
 }
 
@@ -73,7 +73,6 @@ bool CommandDispatcher::try_start_read(const Request& request) {
   }
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
   reads_.forward_request(*read);
-  pipeline_.update_memory(*read);
   return true;
 }
 
@@ -104,25 +103,18 @@ bool CommandDispatcher::try_start_write(const Request& request) {
   return true;
 }
 
-bool CommandDispatcher::try_start_log_wait(const Request& request) {
-  RoutedRequest* wait = try_add_request(RequestType::kLogWait, request.read.arrival_time);
-  if (wait == nullptr) return false;
-  client::append_command(wait->bytes, request.arguments);
-  pipeline_.update_memory(*wait);
-  reads_.forward_request(*wait);
-  return true;
-}
-
-bool CommandDispatcher::try_start_log_read(const Request& request) {
-  RoutedRequest* read = try_add_request(RequestType::kLogRead, request.read.arrival_time);
-  if (read == nullptr) return false;
-  client::append_command(read->bytes, request.arguments);
-  // The node reports invalid arguments.
-  const std::string prefix = parse_log_read_command(request.arguments).value_or(LogReadRequest()).prefix;
-  read->affinity.hash = hash_name(prefix);
-  add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, get_tenant_rule(), read->tenants);
-  pipeline_.update_memory(*read);
-  reads_.forward_request(*read);
+// For LOG.READ and LOG.WAIT.
+bool CommandDispatcher::try_start_log_command(const Request& request, RequestType type) {
+  RoutedRequest* command = try_add_request(type, request.read.arrival_time);
+  if (command == nullptr) return false;
+  client::append_command(command->bytes, request.arguments);
+  if (type == RequestType::kLogRead) {
+    // The node reports invalid arguments.
+    const std::string prefix = parse_log_read_command(request.arguments).value_or(LogReadRequest()).prefix;
+    command->affinity.hash = hash_name(prefix);
+    add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, get_tenant_rule(), command->tenants);
+  }
+  reads_.forward_request(*command);
   return true;
 }
 
@@ -160,7 +152,6 @@ void CommandDispatcher::verify_login(const std::optional<std::string>& user, std
        : client::append_command(verification.bytes, {"AUTH", password});
   // A node remembers a password once it has hashed it.
   verification.affinity.hash = hash_name(user.value_or(""));
-  pipeline_.update_memory(verification);
   reads_.forward_request(verification);
 }
 
@@ -231,7 +222,6 @@ void CommandDispatcher::answer_queued_commands() {
   RoutedRequest& validation = *try_add_request(RequestType::kValidation, session_.context.get_time());
   transaction_->fill_validation(validation);
   validation.affinity.hash = client_.id;
-  pipeline_.update_memory(validation);
   reads_.forward_request(validation);
 }
 

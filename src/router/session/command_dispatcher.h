@@ -57,8 +57,7 @@ class CommandDispatcher {
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
   bool try_start_read(const Request& request);
   bool try_start_write(const Request& request);
-  bool try_start_log_wait(const Request& request);
-  bool try_start_log_read(const Request& request);
+  bool try_start_log_command(const Request& request, RequestType type);
   void deliver_log_read_reply(const RoutedRequest& request);
   bool try_start_login(const Request& request);
   // Requires an empty pipeline.

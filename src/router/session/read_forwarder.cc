@@ -40,6 +40,7 @@ bool ReadForwarder::is_pipeline_recent() const {
 
 void ReadForwarder::forward_request(RoutedRequest& request) {
   const TimePoint now = context_.get_time();
+  session_.pipeline.update_memory(request);
   session_.waits.start_wait(request, now);
   if (context_.is_stopping) return session_.pipeline.hold_reply(request, kStoppingReply);
   if (request.is_read()) {

@@ -67,25 +67,27 @@ class MetricList {
   std::vector<Metric> metrics_;
 };
 
+uint64_t sum_counters(const ProcessState& process, Counter RouterCounters::* counter) {
+  uint64_t sum = 0;
+  for (const RouterCounters& counters : process.counters) sum += (counters.*counter).get_value();
+  return sum;
+}
+
 RouterSample take_sample(const ProcessState& process) {
   RouterSample sample{get_current_time()};
   for (const RouterCounters& counters : process.counters) {
     sample.reads += counters.read_durations.get_counts();
     sample.writes += counters.write_durations.get_counts();
     sample.refusal_count += counters.failed_reads.get_value();
+    sample.buffer_bytes += counters.buffer_bytes;
   }
   return sample;
 }
 
 void add_counters(const ProcessState& process, MetricList& metrics) {
-  for (const auto& [name, counter, help] : kCounterFields) {
-    uint64_t sum = 0;
-    for (const RouterCounters& counters : process.counters) sum += (counters.*counter).get_value();
-    metrics.add_number(name, sum, help);
-  }
-  const auto [time, reads, writes, refusal_count] = take_sample(process);
-  size_t buffer_bytes = 0;
-  for (const RouterCounters& counters : process.counters) buffer_bytes += counters.buffer_bytes;
+  for (const auto& [name, counter, help] : kCounterFields)
+    metrics.add_number(name, sum_counters(process, counter), help);
+  const auto [time, reads, writes, refusal_count, buffer_bytes] = take_sample(process);
   metrics.add_metric("read_duration_seconds", "From a read's arrival to its reply.").value = reads;
   metrics.add_metric("write_duration_seconds", "From a write's arrival to its reply.").value = writes;
   metrics.add_number("client_buffer_bytes", buffer_bytes, "Requests and replies in the router.");
@@ -154,15 +156,11 @@ std::string format_router_info(const RouterContext& context, Arguments selection
     }
   }
   if (start_section("Stats")) {
-    uint64_t command_count = 0;
-    size_t buffer_bytes = 0;
-    for (const RouterCounters& counters : context.process.counters) {
-      command_count += counters.reads.get_value() + counters.writes.get_value();
-      buffer_bytes += counters.buffer_bytes;
-    }
+    const uint64_t command_count =
+        sum_counters(context.process, &RouterCounters::reads) + sum_counters(context.process, &RouterCounters::writes);
     for (const InfoField& field : describe_redis_statistics(command_count, context.process.next_client_id - 1).fields)
       text += fmt::format("{}:{}\r\n", field.name, field.value);
-    text += fmt::format("used_memory:{}\r\n", buffer_bytes);
+    text += fmt::format("used_memory:{}\r\n", take_sample(context.process).buffer_bytes);
   }
   if (start_section("Nodes")) {
     for (const auto& node : context.directory.get_backends()) {
@@ -186,14 +184,10 @@ std::string format_router_report(const RouterContext& context, RouterSample& pre
 }
 
 void write_router_role(const RouterContext& context, Position min_position, ReplyWriter writer) {
-  const Position position = std::max(min_position, context.directory.get_highest_position());
-  Position previous_position = context.process.role_position;
-  while (previous_position < position &&
-         !context.process.role_position.compare_exchange_weak(previous_position, position)) {
-  }
+  raise_position(context.process.role_position, std::max(min_position, context.directory.get_highest_position()));
   writer.write_array_header(3);
   writer.write_string("master");
-  writer.write_integer(std::max(position, previous_position));
+  writer.write_integer(context.process.role_position);
   writer.write_array_header(0);
 }
 

@@ -12,6 +12,7 @@ struct RouterSample {
   HistogramCounts reads{};
   HistogramCounts writes{};
   uint64_t refusal_count = 0;
+  size_t buffer_bytes = 0;
 };
 
 // All of these run on the executor of `context`. Counters are those of the process, and nodes are as that thread sees

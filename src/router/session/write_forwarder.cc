@@ -43,7 +43,6 @@ void WriteForwarder::forward_writes() {
     if (!context_.is_stopping && request.arrival_time >= timeout_time_ && try_send_write(request)) continue;
     const std::optional<std::string_view> error = check_waiting_write(request);
     if (!error) return session_.wait_for_node();
-    context_.counters.unavailable_writes.increment();
     fail_write(request, *error);
   }
 }
@@ -53,7 +52,6 @@ void WriteForwarder::cancel_overdue_transfer() {
   RoutedRequest& first = *session_.pipeline.find_request(upstream_->get_attempts().front().sequence);
   if (context_.get_time() < first.outage_deadline || first.end_offset <= upstream_->get_transmitted_offset()) return;
   timeout_time_ = context_.get_time();
-  context_.counters.unavailable_writes.increment();
   fail_write(first, "-UNAVAILABLE the router could not send the write to the new primary in time\r\n");
   handle_failure(*upstream_, Failure::kLost);
 }
@@ -159,7 +157,6 @@ void WriteForwarder::resolve_refusals(RequestState state) {
       request->state = state;
       next_sequence_ = std::min(next_sequence_, request->sequence);
     } else {
-      context_.counters.unavailable_writes.increment();
       fail_write(*request, "-UNAVAILABLE the primary is changing\r\n");
     }
   }
@@ -198,7 +195,6 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
     // A node executes nothing of a write whose end it never receives.
     if (stays_open || (!is_logged_out && request.end_offset <= upstream.get_transmitted_offset())) {
       record_rare_branch("router answered a write with INDETERMINATE");
-      context_.counters.indeterminate_writes.increment();
       indeterminate_term_ = upstream_term_;
       resolve_refusals(RequestState::kAnswered);
       fail_write(request, failure == Failure::kSuperseded ? "-INDETERMINATE another node has become the primary\r\n"
@@ -209,7 +205,6 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
       fail_write(request, kNoAuthReply);
     } else if (upstream.was_connected() && !is_logged_out &&
                !context_.retries.try_retry(request.retry_counts, RetryCause::kLostWrite)) {
-      context_.counters.unavailable_writes.increment();
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {
       if (!upstream.was_connected()) record_outage(attempt, request);
@@ -225,6 +220,8 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
 }
 
 void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) {
+  if (is_error(error, "UNAVAILABLE")) context_.counters.unavailable_writes.increment();
+  if (is_error(error, "INDETERMINATE")) context_.counters.indeterminate_writes.increment();
   // As on a node, each command gets NOAUTH. The first line of the reply ends the session's login.
   const std::string_view queued_reply = error == kNoAuthReply ? kNoAuthReply : "+QUEUED\r\n";
   std::string reply;
