@@ -9,8 +9,7 @@ A row must never vanish before its time. Two cases broke that:
 
 `LogClock` had four flags and a remembered deadline for the kinds of disagreement, and each audit had added one.
 
-The simulation had two gaps. Its store sent a `Date` with milliseconds, where real stores send seconds, and that clock was never wrong. Its time also began at 0, so a wall clock that was behind
-wrapped around to 2^64. In seed 16876 the time to live counted from -2.127 s, so that failure involved the wraparound as well as the tolerance.
+The simulation also had a gap: its store sent a `Date` with milliseconds, where real stores send seconds, and that clock was never wrong.
 
 ## Options
 

@@ -5,7 +5,7 @@ target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_quo
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc
-            router_fleet.cc slow_member_check.cc transfer_client.cc workload.cc
+            router_fleet.cc slow_member_check.cc string_model.cc transfer_client.cc workload.cc
             backup_client.cc clock_faults.cc feed_consumer.cc history_auditor.cc restore_check.cc run_observer.cc
             damage/checkpoint_faults.cc damage/damage_context.cc damage/damage_simulation.cc damage/log_faults.cc
             damage/log_node_faults.cc

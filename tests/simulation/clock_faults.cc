@@ -5,6 +5,7 @@
 namespace fstore::simulation {
 namespace {
 
+constexpr Duration kMaxClockError = 30min;
 // The store's `Date` may not reveal an error of up to a second.
 constexpr Duration kMinDetectedError = 1s + kTimeRoundingError;
 

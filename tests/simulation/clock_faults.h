@@ -5,8 +5,6 @@
 
 namespace fstore::simulation {
 
-inline constexpr Duration kMaxClockError = 30min;
-
 // Keeps stepping either the nodes' wall clocks or the store's `Date`, and widens the auditor's tolerances by what the
 // guarantees allow for those errors.
 class ClockFaults {
@@ -14,7 +12,6 @@ class ClockFaults {
   ClockFaults(Cluster& cluster, Workload& workload, FaultInjector& faults, StoreAuditor& store, uint64_t seed)
       : cluster_(cluster), workload_(workload), faults_(faults), store_(store), random_(seed) {}
 
-  // Requires that the true time is at least kMaxClockError, so that no clock is negative.
   void start_faults() { tasks_.spawn(step_clocks()); }
   void stop_faults();
   // Called when a primary's clocks disagree, also without faults.

@@ -7,7 +7,7 @@
 namespace fstore::simulation {
 
 std::vector<CommandLine> Request::get_commands() const {
-  if (type == Type::kWrite) {
+  if (type == Type::kWrite || is_string) {
     std::vector<CommandLine> commands = write_commands;
     if (commands.size() == 1) return commands;
     commands.insert(commands.begin(), {"MULTI"});

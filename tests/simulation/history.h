@@ -23,6 +23,8 @@ struct Request {
   // For kWrite. More than one command makes a MULTI ... EXEC.
   std::vector<CommandLine> write_commands;
   Transaction transaction;
+  // It has string commands in `write_commands`, no `transaction`, and a reply without a position. A read has type kGet.
+  bool is_string = false;
 
   std::vector<RowName> rows;  // For kScan, one with only the table.
   std::optional<std::string> from;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "runtime/base/coverage.h"
+#include "simulation/string_model.h"
 
 namespace fstore::simulation {
 namespace {
@@ -90,7 +91,7 @@ class HistoryChecker {
         const bool is_answered = response != nullptr && response->reply_time != kNoDeadline;
         if (is_answered) events.emplace(response->reply_step, Event{&connection, &exchange, response, &session});
         if (exchange.request.type == Type::kWrite && (!is_answered || response->get_error_code() == "INDETERMINATE")) {
-          indeterminate_writes_.push_back(&exchange.request.transaction);
+          unmatched_writes_.push_back({&exchange.request});
         }
       }
     }
@@ -114,6 +115,11 @@ class HistoryChecker {
     const Exchange* exchange;
     const Response* response;
     SessionState* session;
+  };
+  // Its outcome is unknown, or its reply has no position.
+  struct UnmatchedWrite {
+    const Request* request;
+    std::vector<Position> records;  // Those that explain its reply. Empty if the outcome is unknown.
   };
   struct NodeState {
     uint64_t start_count = 0;
@@ -139,6 +145,13 @@ class HistoryChecker {
   void check_reply(const Event& event) {
     const Response& response = *event.response;
     const std::string_view code = response.get_error_code();
+    if (event.exchange->request.is_string) {
+      const bool is_refused = event.exchange->request.type == Type::kWrite
+                                  ? is_one_of(code, {"READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"})
+                                  : is_one_of(code, {"BEHIND", "STALE", "LOADING", "UNAVAILABLE"});
+      if (!is_refused) check_string_request(event);
+      return;
+    }
     switch (event.exchange->request.type) {
       case Type::kWrite:
         if (!is_one_of(code, {"READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"})) check_write(event);
@@ -215,24 +228,96 @@ class HistoryChecker {
     require_condition(event,
                       list_incremented_values(event.exchange->request, response.value) == evaluation.incremented_values,
                       "acknowledged-write");
-    check_deadlines(event, evaluation.effect, model_.get_effect(*position));
+    if (const std::optional<TimePoint> start_time = find_wrong_start_time(response, evaluation.effect, *position)) {
+      verdict_.report_violation("deadline", "{}; its time to live counts from {}",
+                                event.connection->describe_exchange(*event.exchange), format_time(*start_time));
+    }
     require_position(event, *position, find_visible_position(response.arrival_time) + 1, "write-order");
     require_position(event, *position, previous_position + 1, "session-order");
     acknowledged_.add_observation(response.reply_time, *position);
   }
 
   // A time to live counts from a true time between the write's arrival and its reply.
-  void check_deadlines(const Event& event, const Transaction& expected, const Transaction& actual) {
+  [[nodiscard]] std::optional<TimePoint> find_wrong_start_time(const Response& response, const Transaction& expected,
+                                                               Position position) const {
+    const Transaction& actual = model_.get_effect(position);
+    const ClockTolerances& tolerances = store_.get_clock_tolerances();
     for (size_t index = 0; index < expected.size(); ++index) {
       if (expected[index].expiry.kind != Expiry::Kind::kRelative) continue;
       const TimePoint start_time(std::chrono::milliseconds(actual[index].expiry.ms - expected[index].expiry.ms));
-      const ClockTolerances& tolerances = store_.get_clock_tolerances();
-      if (start_time + tolerances.early >= event.response->arrival_time &&
-          start_time - tolerances.late <= event.response->reply_time)
-        continue;
-      verdict_.report_violation("deadline", "{}; its time to live counts from {}",
-                                event.connection->describe_exchange(*event.exchange), format_time(start_time));
+      if (start_time + tolerances.early < response.arrival_time || start_time - tolerances.late > response.reply_time)
+        return start_time;
     }
+    return std::nullopt;
+  }
+
+  // The reply has no position, so some position between the request and the reply must explain it. The earliest one
+  // bounds the later requests.
+  void check_string_request(const Event& event) {
+    const Request& request = event.exchange->request;
+    const Response& response = *event.response;
+    const std::string reply = response.value.to_string();
+    const Position first = std::max(event.session->position, find_visible_position(response.arrival_time));
+    const Position last = committed_.find_position_before(response.reply_time + 1ns);
+    std::vector<Position> positions = model_.list_positions_after(first);
+    positions.insert(positions.begin(), first);
+    std::erase_if(positions, [&](Position position) { return position > last; });
+    const auto read_position = std::ranges::find_if(positions, [&](Position position) {
+      const StringEvaluation read = evaluate_string_commands(request.write_commands, model_, position, position, 0);
+      return read.transaction.empty() && read.reply == reply;
+    });
+    std::vector<Position> records;
+    std::ranges::copy_if(positions, std::back_inserter(records), [&](Position position) {
+      if (position == first || request.type != Type::kWrite) return false;
+      const std::optional<StringEvaluation> write = match_string_record(request, position, response.reply_time);
+      return write && write->reply == reply &&
+             !find_wrong_start_time(
+                 response, model_.evaluate_transaction(write->transaction, position - 1, position).effect, position);
+    });
+    const bool needs_record = read_position == positions.end();
+    if (needs_record && records.empty()) {
+      return verdict_.report_violation("string-command", "{}; no position from {} to {} explains it",
+                                       event.connection->describe_exchange(*event.exchange), first, last);
+    }
+    const Position position =
+        std::min(needs_record ? UINT64_MAX : *read_position, records.empty() ? UINT64_MAX : records.front());
+    reported_.add_observation(response.reply_time, position);
+    event.session->position = position;
+    event.session->has_read |= request.type != Type::kWrite;
+    if (records.size() > 1) record_rare_branch("string write matches several records");
+    if (!records.empty()) unmatched_writes_.push_back({&request, records});
+    if (!needs_record) return;
+    acknowledged_.add_observation(response.reply_time, position);
+    string_records_.push_back(std::move(records));
+    if (std::set<Position> visited; !assign_string_record(string_records_.size() - 1, visited)) {
+      verdict_.report_violation("string-command", "{}; other writes need all records that explain it",
+                                event.connection->describe_exchange(*event.exchange));
+    }
+  }
+
+  // Each acknowledged write needs a record of its own. check_unacknowledged_records() matches in the other direction,
+  // and if both matchings exist, so does one that covers both sides.
+  bool assign_string_record(size_t write_index, std::set<Position>& visited) {
+    for (const Position position : string_records_[write_index]) {
+      if (!visited.insert(position).second) continue;
+      const auto owner = string_record_owners_.find(position);
+      if (owner != string_record_owners_.end() && !assign_string_record(owner->second, visited)) continue;
+      string_record_owners_[position] = write_index;
+      return true;
+    }
+    return false;
+  }
+
+  // An absolute deadline may delete the row if it has passed by `max_time`.
+  [[nodiscard]] std::optional<StringEvaluation> match_string_record(const Request& request, Position position,
+                                                                    TimePoint max_time) const {
+    const Duration time = max_time.time_since_epoch() + store_.get_clock_tolerances().early;
+    for (const uint64_t time_ms : {uint64_t{0}, static_cast<uint64_t>(to_milliseconds(time))}) {
+      StringEvaluation evaluation =
+          evaluate_string_commands(request.write_commands, model_, position - 1, position, time_ms);
+      if (!evaluation.transaction.empty() && model_.is_record_of(evaluation.transaction, position)) return evaluation;
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] bool is_expected_time_to_live(const Request::RowName& row, Position position, int64_t ms) const {
@@ -283,7 +368,7 @@ class HistoryChecker {
 
   // Several writes can have the same effect, so this is a bipartite matching.
   void check_unacknowledged_records() {
-    matched_records_.resize(indeterminate_writes_.size());
+    matched_records_.resize(unmatched_writes_.size());
     for (const Position position : model_.list_positions_after(0)) {
       if (acknowledged_records_.contains(position) || model_.get_effect(position).empty() ||
           store_.is_due_expiry(position))
@@ -295,10 +380,15 @@ class HistoryChecker {
     }
   }
 
+  [[nodiscard]] bool can_explain_record(const UnmatchedWrite& write, Position position) const {
+    if (!write.records.empty()) return std::ranges::binary_search(write.records, position);
+    if (write.request->is_string) return match_string_record(*write.request, position, get_current_time()).has_value();
+    return model_.is_record_of(write.request->transaction, position);
+  }
+
   bool match_record(Position position, std::set<size_t>& visited_writes) {
-    for (size_t index = 0; index < indeterminate_writes_.size(); ++index) {
-      if (!model_.is_record_of(*indeterminate_writes_[index], position) || !visited_writes.insert(index).second)
-        continue;
+    for (size_t index = 0; index < unmatched_writes_.size(); ++index) {
+      if (!can_explain_record(unmatched_writes_[index], position) || !visited_writes.insert(index).second) continue;
       if (matched_records_[index] != 0 && !match_record(matched_records_[index], visited_writes)) continue;
       matched_records_[index] = position;
       return true;
@@ -313,8 +403,10 @@ class HistoryChecker {
   history::PositionTimeline acknowledged_;
   history::PositionTimeline reported_;  // By any reply.
   std::set<Position> acknowledged_records_;
-  std::vector<const Transaction*> indeterminate_writes_;
-  std::vector<Position> matched_records_;  // By index in indeterminate_writes_; 0 for none.
+  std::vector<UnmatchedWrite> unmatched_writes_;
+  std::vector<Position> matched_records_;              // By index in unmatched_writes_; 0 for none.
+  std::vector<std::vector<Position>> string_records_;  // For each string write that needs a record, the candidates.
+  std::map<Position, size_t> string_record_owners_;    // Indexes in string_records_.
   std::map<size_t, NodeState> nodes_;
 };
 

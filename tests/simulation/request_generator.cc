@@ -134,6 +134,63 @@ Request RequestGenerator::generate_read(Position seen_position) {
   return request;
 }
 
+Request RequestGenerator::generate_string_request(bool is_write) {
+  Request request{.type = is_write ? Request::Type::kWrite : Request::Type::kGet, .is_string = true};
+  std::vector<CommandLine>& commands = request.write_commands;
+  if (random_.draw_chance(is_write ? 0.03 : 0.15)) {
+    commands.push_back({is_write ? "FLUSHDB" : "DBSIZE"});
+  } else if (is_write && random_.draw_chance(0.2)) {
+    for (size_t count = random_.draw_integer(2, 4); count > 0; --count)
+      commands.push_back(random_.draw_chance(0.7) ? draw_string_write() : draw_string_read());
+  } else if (is_write && max_time_to_live_ && random_.draw_chance(0.15)) {
+    const Duration time = get_current_time().time_since_epoch() + random_.draw_duration(1ms, *max_time_to_live_);
+    commands.push_back({"SET", draw_string_key(), draw_value(), "PXAT", std::to_string(to_milliseconds(time))});
+  } else {
+    commands.push_back(is_write ? draw_string_write() : draw_string_read());
+  }
+  return request;
+}
+
+CommandLine RequestGenerator::draw_string_read() {
+  if (random_.draw_chance(0.7)) return {"GET", draw_string_key()};
+  return {"MGET", draw_string_key(), draw_string_key(), draw_string_key()};
+}
+
+CommandLine RequestGenerator::draw_string_write() {
+  switch (random_.draw_integer(0, 8)) {
+    case 0:
+      return {"MSET", draw_string_key(), draw_value(), draw_string_key(), draw_value()};
+    case 1:
+      return {"DEL", draw_string_key(), draw_string_key()};
+    case 2:
+      return {"GETDEL", draw_string_key()};
+    case 3:
+    case 4:
+      return {"INCRBY", draw_string_key(), random_.draw_value({"-2", "1", "5"})};
+    case 5:
+      if (const Expiry expiry = draw_expiry(); expiry.kind != Expiry::Kind::kNever)
+        return {"PEXPIRE", draw_string_key(), std::to_string(expiry.ms)};
+      return {"PERSIST", draw_string_key()};
+    default:
+      return draw_set_command();
+  }
+}
+
+CommandLine RequestGenerator::draw_set_command() {
+  CommandLine command{"SET", draw_string_key(), draw_value()};
+  if (random_.draw_chance(0.4)) command.emplace_back(random_.draw_value({"NX", "XX"}));
+  if (random_.draw_chance(0.3)) command.emplace_back("GET");
+  if (const Expiry expiry = draw_expiry(); expiry.kind != Expiry::Kind::kNever) {
+    command.insert(command.end(), {"PX", std::to_string(expiry.ms)});
+  } else if (random_.draw_chance(0.3)) {
+    command.emplace_back("KEEPTTL");
+  }
+  return command;
+}
+
+// There are few, so that most commands meet the effects of other clients.
+std::string RequestGenerator::draw_string_key() { return fmt::format("s{}", random_.draw_integer(1, 4)); }
+
 Request RequestGenerator::generate_snapshot_begin(Position seen_position) {
   Request request{Request::Type::kSnapshotBegin};
   add_read_options(request, seen_position);

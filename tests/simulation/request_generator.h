@@ -16,6 +16,7 @@ class RequestGenerator {
   Request generate_write();
   // `seen_position` is the highest that the client has seen.
   Request generate_read(Position seen_position);
+  Request generate_string_request(bool is_write);
   Request generate_snapshot_begin(Position seen_position);
   std::string draw_table(bool should_exist = true);
   std::string draw_key();
@@ -27,6 +28,10 @@ class RequestGenerator {
   void add_increment_command(Request& request);
   void add_expiry_command(Request& request);
   void add_schema_command(Request& request);
+  CommandLine draw_string_read();
+  CommandLine draw_string_write();
+  CommandLine draw_set_command();
+  std::string draw_string_key();
   void add_read_options(Request& request, Position seen_position);
   // In seeds with expiring rows, half of the results are not kNever.
   Expiry draw_expiry();

@@ -42,6 +42,7 @@ bool has_feed(const ClusterOptions& options) { return options.seed % 7 < 3; }
 bool has_expiry(const ClusterOptions& options) { return options.seed % 11 < 4; }
 // The checks of the history compare the primary's times with the true time.
 bool has_clock_faults(const ClusterOptions& options) { return options.seed % 11 < 2 && !has_history(options); }
+bool has_strings(const ClusterOptions& options) { return options.seed % 13 < 4; }
 bool has_backups(const ClusterOptions& options) { return options.seed % 5 == 0; }
 
 ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
@@ -122,11 +123,10 @@ class Simulation {
 
   SimulationResult run() {
     log_options();
-    Scheduler& scheduler = cluster_.get_scheduler();
-    if (has_clock_faults(options_)) scheduler.run_for(kMaxClockError);
     TaskGroup tasks;
     tasks.spawn(inspect_nodes());
     Future<Status> recovery = tasks.spawn(run_phases());
+    Scheduler& scheduler = cluster_.get_scheduler();
     FSTORE_CHECK(scheduler.run_until(
         [&] { return recovery.is_ready() || verdict_.get_violation() || scheduler.get_step_count() > kMaxStepCount; },
         1h));
@@ -181,6 +181,7 @@ class Simulation {
     faults_.start_faults();
     if (log_faults_) log_faults_->start_faults();
     if (has_expiry(options_)) workload_.enable_expiry();
+    if (has_strings(options_)) workload_.enable_strings();
     if (has_clock_faults(options_)) clock_faults_.start_faults();
     if (has_routers_) workload_.start_routers();
     workload_.start_clients();

@@ -105,6 +105,7 @@ constexpr std::array kExpectedBranches = {
     "slot filled before it was sealed",
     "slow copy from a peer abandoned",
     "slow download reassigned",
+    "string write matches several records",
     "sweep suspended for a page",
     "takeover from a primary that has exited",
     "takeover from a silent primary",

@@ -98,7 +98,7 @@ Task<> Workload::run_client(double write_probability) {
       co_await last.future.wait_until_ready(get_current_time() + reply_timeout);
       const Response* response = last.poll_response();
       if (response == nullptr) break;
-      seen_position = std::max(seen_position, response->get_position().value_or(0));
+      if (!last.request.is_string) seen_position = std::max(seen_position, response->get_position().value_or(0));
       // Occasionally long, so that the log goes idle and snapshots expire.
       co_await sleep_for(random_.draw_duration(2ms, random_.draw_chance(0.02) ? 2s : max_idle_time));
       if (!connection.connection->is_open() || response->get_error_code() == "READONLY") break;
@@ -126,6 +126,8 @@ void Workload::send_pipeline(ConnectionHistory& connection, double write_probabi
       is_in_snapshot = !is_in_snapshot;
     } else if (random_.draw_chance(0.02)) {
       connection.send_request({Request::Type::kInfo});
+    } else if (!is_in_snapshot && has_strings_ && random_.draw_chance(0.4)) {
+      connection.send_request(generator_.generate_string_request(random_.draw_chance(write_probability)));
     } else if (!is_in_snapshot && random_.draw_chance(write_probability)) {
       connection.send_request(generator_.generate_write());
     } else {

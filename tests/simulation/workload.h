@@ -17,6 +17,7 @@ class Workload {
   // Called before start_clients(). The routers have faults of their own until stop_clients().
   void start_routers();
   void enable_expiry() { generator_.enable_expiry(); }
+  void enable_strings() { has_strings_ = true; }
   void start_clients();
   void start_hot_row_client();
   void start_history_clients();
@@ -45,6 +46,7 @@ class Workload {
   Random random_;
   RequestGenerator generator_;
   std::optional<RouterFleet> routers_;
+  bool has_strings_ = false;
   History history_;
   std::deque<FeedConsumer> consumers_;
   TaskGroup consumer_tasks_;
