@@ -22,6 +22,8 @@ def describe_limit(run: Metrics, null_run: Metrics | None, cpu_count: int) -> st
         return f"the device and the kernel: a server that only reads the device has {null_run['p99_ms']:.2f} ms"
     usage = f"{run['busy_cpus']:.1f} of its {cpu_count} CPUs were busy"
     if run["busy_cpus"] >= BUSY_CPU_SHARE * cpu_count:
+        if run["cores"] < run["busy_cpus"] / 2:
+            return f"other processes on the follower's CPUs: {usage}, {run['cores']:.1f} of them with the follower"
         return f"the follower's CPU time: {usage}"
     return f"no saturated resource: {usage}, and a read took {run['device_reads_per_read']:.2f} device reads"
 

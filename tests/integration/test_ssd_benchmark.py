@@ -4,6 +4,7 @@ import json
 import os
 
 import pytest
+from bench.verdict import describe_limit
 
 from harness.client import Client, encode_command
 from harness.ports import format_address, is_listening
@@ -45,6 +46,12 @@ def test_help_lists_scenarios_whose_purpose_has_a_percent_sign(pytestconfig):
     result = run_program(pytestconfig.rootpath / "bench/run.py", "--help")
     assert result.returncode == 0, result.stderr
     assert "killed at 80% of the fleet's capacity" in " ".join(result.stdout.split())
+
+
+@pytest.mark.parametrize(("cores", "expected"), [(1.9, "the follower's CPU time"), (0.1, "other processes")])
+def test_verdict_names_the_user_of_busy_cpus(cores, expected):
+    run = {"p99_ms": 9, "store_read_percent": 0, "steal_percent": 0, "send_delay_p99_ms": 0, "busy_cpus": 2}
+    assert describe_limit(run | {"cores": cores}, None, 2).startswith(expected)
 
 
 def test_comparison_reports_every_system(cluster, pytestconfig):
