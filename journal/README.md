@@ -156,6 +156,8 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Serving 4 TB from eight followers](large-database.md)
 - [Soak runs](soak.md)
 - [Log nodes against a faster bucket and the peers](quorum-log-figures.md)
+- [Measurements of version 0.5.0](performance-0.5.0.md)
+- [Performance of version 0.3.0](performance-0.3.0.md)
 - [Performance of versions 0.1.0 and 0.2.0](performance-0.2.0.md)
 - [Final measurements](final-measurements.md)
 - [What the fixes of 0.4.0 cost](cost-of-fixes.md)

@@ -83,7 +83,7 @@ A table that is renamed into a consumer's tables has rows that it has never seen
 
 ## The readers' latency
 
-Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#the-change-feed) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
+Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](performance-0.3.0.md#the-change-feed) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
 Each cell has the three runs. The follower's steal time was at most 0.07%. No request failed, and no read had a wrong answer. The benchmark counts the feed's rows, but does not check them.
 
 | Phase, in order | Median, ms | p99, ms | Worst second's p99, ms | Device reads per read | Rows a second | Replies a second |

@@ -80,7 +80,7 @@ field of 56 bits that keeps `Row` at its size, and the compiler stores it in thr
 Two attempts to regain the difference in `ReplyWriter::write_string()` were discarded. `push_back()` for the line end cost 24 instructions more per row. One append for short strings brought the scan to 70,257,
 but the get to 4,318.
 
-**Throughput of tables without deadlines,** on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#tables-without-expiry). The newer build ran first in the second round.
+**Throughput of tables without deadlines,** on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](performance-0.3.0.md#tables-without-expiry). The newer build ran first in the second round.
 Both of the follower's CPUs were saturated, and the machine's steal time was 0.01%.
 
 | Build | Thousand gets a second | Thousand scans of 20 rows a second |

@@ -70,7 +70,7 @@ created and dropped between two of them, so it is an option. On 34 minutes of hi
 
 ## Measurements
 
-`bench/restore.py` at b2c5ed9, on a busy 32-CPU AMD EPYC machine, with the `s3` profile and 9,980 writes a second; [performance](../docs/performance.md#history-and-restore)
+`bench/restore.py` at b2c5ed9, on a busy 32-CPU AMD EPYC machine, with the `s3` profile and 9,980 writes a second; [performance](performance-0.3.0.md#history-and-restore)
 has the results. To fit into memory, the bodies of the segments of minutes 21 to 56 were replaced by holes of the same size. No timed restore reads them.
 
 The guess that the log dominates the cost was wrong. Gigabytes of packs per kept checkpoint, computed from the run's list of held packs, while the packs of the database grew to 8.4 GB:

@@ -2,7 +2,7 @@
 
 **Question.** Are three more disks worth operating, if a low-latency bucket needs no new process?
 
-Commit bcb954e2 ran three times on an idle 32-CPU AMD EPYC machine, alternating with b3c4af91. [The manual](../docs/performance.md#write-latency) has the ranges and commands. No answer was wrong.
+Commit bcb954e2 ran three times on an idle 32-CPU AMD EPYC machine, alternating with b3c4af91. [The manual](performance-0.3.0.md#write-latency) has the ranges and commands. No answer was wrong.
 
 **A low-latency bucket.** With profile `s3-express` and no log nodes, the median write took 26 ms and the p99 53 to 55 ms, against 1.1 to 1.2 and 3.6 to 3.8 ms. The bucket's PUT has a median of 8 ms, but a commit also waits for the
 spacing of segments, for earlier segments and for a GET. A proof of freshness needs a GET of 5 ms, which alone is the whole budget of a read. Such a bucket needs no operation and loses nothing with the machines,

@@ -49,7 +49,7 @@ Two runs at 80,000 reads/s, on about 3327fd6, exceeded what the one device carri
 
 Eight followers with 8 CPUs, each beside a generator and its proxy, on a97ee90: `bench/fleet.py machine full-copies --path PATH --data-mib 3072 --read-rate 10000 --store-mib-per-s 0
 --bench-option value-format=json merchant-tenants --phases baseline=10 pause=9 slow=9 external-cut-off=9 kill=15 rolling-restart=5 empty-restart=15`. For the partition, `ip rule` dropped
-the traffic between one follower's port and the other machines for 6 s. The [manual](../docs/performance.md#the-router) has the figures.
+the traffic between one follower's port and the other machines for 6 s. The [manual](performance-0.3.0.md#the-router) has the figures.
 
 The network was tunnelled on the same CPUs. At 30,000 reads/s each, in one run on 44dbfc8, they were up to 97% busy and the bare network's median second had a p99 of 170 to 380 ms. Then 8,292 of 26 million reads
 failed, most of them while a follower was killed. We did not try 40,000.

@@ -123,7 +123,7 @@ Their cost was not measured by itself; with pipelines of 16 the router still had
 
 ## On an idle machine
 
-The [manual](../docs/performance.md#the-router) has the figures. With cached rows at 87,000 reads/s and 15,000 writes/s, one run of 15 s each:
+The [manual](performance-0.3.0.md#the-router) has the figures. With cached rows at 87,000 reads/s and 15,000 writes/s, one run of 15 s each:
 
 | Variant | p99, ms | Note |
 | --- | --- | --- |

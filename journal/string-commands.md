@@ -63,7 +63,7 @@ Loading Valkey through `WAITAOF` took four minutes for 32 MiB, so the scenario l
 
 ## Beside Valkey and Kvrocks
 
-Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](../docs/performance.md#string-commands) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
+Commit 1486f993 ran on an idle machine with 32 cores of an AMD EPYC, with the command in [the manual](performance-0.3.0.md#string-commands) and `--rounds 1 --directory /var/tmp --store-directory /dev/shm`.
 Each cell has the three rounds, whose steal time was 0.02, 0.02 and 0.01%. No request failed, and no answer was wrong.
 
 | | fstore | Through the router | Valkey | Kvrocks |
