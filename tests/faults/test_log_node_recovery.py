@@ -1,10 +1,12 @@
 """Accepted losses, repairs, rollbacks and spares, on any store. Proxies keep the last writes out of the store."""
 
+import time
 from contextlib import closing, suppress
 
 import pytest
 
 from harness.client import WAIT, Client, get_error_code
+from harness.feed import list_changes, read_feed
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.security import SecureCluster
 from harness.transfer import read_objects, replace_objects, run_command
@@ -82,6 +84,51 @@ def test_no_node_confirms_a_write_whose_loss_was_accepted(cluster):
         assert client.call("LOG.WAIT", position, *WAIT) >= position
         client.expect_error("DIVERGED", "ROW.GET", "t", "lost", "AFTER", lost_position)
         client.expect_error("DIVERGED", "LOG.WAIT", lost_position)
+
+
+@pytest.mark.xfail(reason="the follower takes the new term's stored position for that of its own log", strict=True)
+def test_waiting_log_wait_does_not_confirm_a_write_whose_loss_was_accepted(cluster):
+    primary = start_database(cluster)
+    follower = cluster.start_follower()
+    lost_position = put_unstored_row(primary, "lost")
+    follower.wait_for_info(applied_position=lost_position)
+    client = follower.connect()
+    client.send("LOG.WAIT", lost_position, *WAIT)
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    cluster.accept_loss_of_log()
+    put_row(cluster.start_primary(checkpoint_interval="1s"), "later")
+    with suppress(ConnectionError):
+        assert get_error_code(client.receive()) in ("DIVERGED", "BEHIND")
+
+
+@pytest.mark.xfail(reason="the follower restores past table names from the lost schema changes", strict=True)
+def test_feed_of_a_follower_that_has_applied_a_lost_schema_change(cluster, monkeypatch):
+    monkeypatch.setenv("FSTORE_CREATE_HISTORY", "1h")
+    primary = start_database(cluster)
+    follower = cluster.start_follower()
+    cursor = follower.get_info()["checkpoint_position"]
+    follower.wait_for_checkpoint(put_row(primary, "kept"))
+    primary.store_proxy.reject_requests("PUT")
+    follower.wait_for_info(applied_position=primary.connect().write("TABLE.CREATE", "lost"))
+    time.sleep(0.5)  # The follower applies the next cut.
+    follower.pause()
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    cluster.accept_loss_of_log()
+    successor = cluster.start_primary()
+    position = successor.connect().write("TABLE.DROP", "t")
+    successor.wait_for_checkpoint(position)
+    follower.resume()
+    wait_until(lambda: not follower.is_running() or follower.has_info(applied_position=position), "it leaves its log")
+    if not follower.is_running():
+        assert follower.wait_for_exit() == 1
+        follower.restart()
+        follower.wait_until_serving()
+    assert list_changes(read_feed(follower.connect(), cursor, position)) == [
+        [b"put", b"t", b"kept", b"value"],
+        [b"drop", b"t", None, None],
+    ]
 
 
 def test_accepted_loss_loses_nothing_if_the_log_nodes_return(cluster):

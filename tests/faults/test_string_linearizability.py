@@ -121,3 +121,20 @@ def test_strings_are_linearizable_across_a_failover(cluster, pytestconfig, fault
     for key in REGISTERS:
         check_register([operation for operation in operations if operation.key == key])
     check_counter([operation for operation in operations if operation.key == COUNTER])
+
+
+@pytest.mark.xfail(reason="a prefetched result is kept although another table has taken the name", strict=True)
+def test_read_that_waits_for_its_proof_finds_a_table_that_was_renamed_to_the_string_table(cluster):
+    primary = cluster.start_primary(use_proxies=True, checkpoint_interval="10s")
+    follower = cluster.start_follower(use_proxies=True)
+    writer, reader = primary.connect(), follower.connect()
+    writer.write("TABLE.CREATE", "staged")
+    follower.wait_for_info(applied_position=writer.write("ROW.PUT", "staged", "key", "value"))
+    primary.peer_proxy.block()
+    follower.store_proxy.block()
+    writer.write("TABLE.RENAME", "staged", "redis:0")
+    reader.send("GET", "key")
+    follower.get_info()  # The read has started by the time of this reply.
+    primary.peer_proxy.heal()
+    follower.store_proxy.heal()
+    assert reader.receive() == b"value"
