@@ -52,7 +52,11 @@ bool is_result_unchanged(const ReadRequest& request, const LogPoint& earlier_poi
   for (size_t index = 0; index < request.get_row_count(); ++index) names.push_back(request.get_table(index));
   size_t change_count = 0;
   const auto keeps_names = [&](const Memtable::SchemaChange& change) {
-    return ++change_count <= kMaxComparedCount && std::ranges::find(names, change.operation.key) == names.end();
+    const Operation& operation = change.operation;
+    // The new name matters to a string command, whose result for a missing table is that of an empty one.
+    return ++change_count <= kMaxComparedCount && std::ranges::none_of(names, [&](std::string_view name) {
+      return name == operation.key || (operation.type == OperationType::kRenameTable && name == operation.value);
+    });
   };
   if (earlier_point.schema_epoch != snapshot.point.schema_epoch &&
       !snapshot.visit_schema_changes(earlier_point.schema_epoch, keeps_names)) {
