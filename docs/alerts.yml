@@ -207,7 +207,7 @@ groups:
 
       # FstoreNodeDown covers a copier that has exited.
       - alert: FstoreStandbyBehind
-        expr: fstore_standby_lag_seconds > 5
+        expr: fstore_standby_lag_seconds > 5 or fstore_standby_checkpoint_lag_seconds > 120
         for: 1m
         labels: {severity: critical}
         annotations:

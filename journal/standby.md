@@ -74,7 +74,25 @@ A model that had not written the copier read it, and aimed one fault at a time.
 - **A token of a term that the standby had not seen got `BEHIND`** until the first write. Such a term starts at the Unix time in microseconds, far above the standby's gap of 2^44 to 2^45.
   The gap now starts from the clock too. An empty segment with a term gap would also do, but costs the takeover a further PUT.
 - **The log waited for all packs of an import,** because their sizes came only with the commit. The copier now lists the packs of each open import, and finds a pack's directory from its end.
+- The lag covered only the log, so checkpoints could fall behind without an alert. They now have their own.
 - Followers tried to reach the address `''`, and reported `stale` and `primary_unreachable`. Two example alerts fired all the time, and none covered the lag.
+
+These found nothing, on the page store and on MinIO: a copier killed or delayed at each request of a resynchronization, followed by a switch, a failover and imports; a candidate killed before its seal,
+its second root and its gap; deadlines and a feed consumer across a switch; the tools that change a root, run on the standby. Eight runs of 25 s had random kills and pauses of one or two copiers, failovers,
+imports, restores and purges, half of them with log nodes. Each scan of the standby's follower, about 1,200 in a run, equaled the source's state at its position.
+
+## A larger database
+
+4 GiB of JSON rows in 16,000 tables are 1.7 GiB of packs. The shop workload wrote 10,000 rows a second from before the first copy, with the profile `s3`, 70 ms to the source and a history of 24 h.
+All processes shared four CPUs of an overloaded machine, and each row is one run.
+
+| Link | Log nodes | Current after | Then the highest lag | Copier's CPU | Its peak memory | Writes resume after |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unlimited | 0 | 9 s | 1.3 s in 100 s | 0.10 cores | 534 MiB | 1.0 s |
+| 36 MiB/s | 3 | 58 s; the checkpoint after 95 s | 2.5 s while the checkpoint caught up, then 1.3 s | 0.09 cores | 286 MiB | 1.0 s |
+
+The source wrote 17 MiB/s, and neither run needed a second resynchronization. In the second run, an import uploaded 400 MiB in 1.4 s and committed at once. The lag rose to 15 s, of which the link needs 11 s.
+Only a commit that waits for the standby could avoid that, and the source does not know its standbys. A staged import leaves that wait to the operator.
 
 ## Garbage
 

@@ -446,6 +446,7 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
     tests = [build_test({}, []), *(build_test(series, [name]) for name, series in failures.items())]
     standby = {"fstore_follows_standby": "1+0", "fstore_primary": "0+0", "fstore_staleness_seconds": "0+60"}
     tests.append(build_test(standby, []))
+    tests.append(build_test({"fstore_standby_checkpoint_lag_seconds": "0+60"}, ["FstoreStandbyBehind"]))
     path = tmp_path / "alert_tests.json"
     path.write_text(json.dumps({"rule_files": [str(ALERT_RULES_PATH)], "tests": tests}))
     result = run_program("promtool", "test", "rules", path)

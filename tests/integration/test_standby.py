@@ -270,6 +270,18 @@ def test_lag_grows_during_an_outage_and_copying_resumes(cluster, standby):
     wait_until(lambda: copier.get_metric("lag_seconds") < 2, "the lag falls below 2 s")
 
 
+def test_checkpoint_lag_grows_while_only_the_log_is_copied(cluster, standby):
+    writer = cluster.start_primary().connect()
+    proxy = cluster.start_proxy(standby.store_port)
+    copier = Copier(cluster, standby, to=format_store_url(proxy.port))
+    copier.wait_for_position(write_tables(writer, TABLES), "checkpoint_position")
+    proxy.reject_requests("PUT", f"/{BUCKET}/{PREFIX}/packs/", status=503)
+    copier.wait_for_position(writer.write("ROW.PUT", "t", "key", "new"))
+    wait_until(lambda: 2 < copier.get_metric("checkpoint_lag_seconds") < math.inf, "the lag exceeds 2 s")
+    proxy.heal()
+    wait_until(lambda: copier.get_metric("checkpoint_lag_seconds") < 2, "the lag falls below 2 s")
+
+
 def test_purge_reaches_the_standby(cluster, standby):
     writer = cluster.start_primary(create_history="0", **FAST_COLLECTION).connect()
     search = MarkerSearch(b"personal-data")
@@ -381,12 +393,16 @@ def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_p
     copier = Copier(cluster, standby, store=format_store_url(proxy.port))
     copier.wait_for_position(write_tables(writer, TABLES))
     tables = generate_tables("imported:", [500])
+    proxy.reject_requests("GET", packs_path := f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
     import_id = int(run_successfully(cluster, "import", write_shuffled_file(tmp_path / "a.jsonl", tables), stage=True))
     packs = cluster.store.list_objects(IMPORTED_PACK_PREFIX)
     del packs[max(packs)]  # The list of the tables.
-    wait_until(lambda: standby.store.list_objects(IMPORTED_PACK_PREFIX) == packs, "the standby has the packs")
+    wait_until(lambda: copier.get_metric("pending_import_packs") == len(packs), "the copier has listed the packs")
+    proxy.heal()
+    wait_until(lambda: copier.get_metric("pending_import_packs") == 0, "the copier has copied the packs")
+    assert standby.store.list_objects(IMPORTED_PACK_PREFIX) == packs
     # A restarted copier keeps them too.
-    proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
+    proxy.reject_requests("GET", packs_path, status=503)
     copier.process.kill()
     copier.process.restart()
     run_successfully(cluster, "import", commit=import_id)

@@ -59,6 +59,7 @@ Task<Status> CheckpointShipper::run(const LogShipper& log, ImportShipper& import
     FSTORE_CO_RETURN_IF_ERROR(changes);
     while (log.get_stored_sequence() < changes->root.get_log_floor()) co_await sleep_for(kLogPollInterval);
     FSTORE_CO_RETURN_IF_ERROR(co_await publish_changes(*changes, &imports));
+    progress_.checkpoint_time = start_time;
     update_collector(collector, *changes);
     co_await sleep_until(start_time + kRootPollInterval);
   }

@@ -19,6 +19,7 @@ std::string get_import_prefix(LeaseId import) { return get_pack_key_prefix(get_f
 void ImportShipper::apply_lease(const Lease& lease) {
   if (lease.state != Lease::State::kImporting) {
     imports_.erase(lease.id);
+    report_progress();
   } else if (const auto [entry, is_new] = imports_.try_emplace(lease.id); is_new) {
     entry->second.task.spawn(follow_import(lease.id, entry->second));
   }
@@ -60,6 +61,8 @@ Task<Status> ImportShipper::copy_uploaded_packs(std::string prefix, Import& impo
     return !import.is_committing;
   };
   Status status = co_await visit_objects(standby_.get_source(), {prefix}, add_pack);
+  import.uploaded_count = std::max(import.uploaded_count, import.total_bytes.size() + packs.size());
+  report_progress();
   const TimePoint end_time = start_time + kMinListingInterval + kListingPauseFactor * (get_current_time() - start_time);
   const auto copy_item = [&](size_t index) { return copy_uploaded_pack(packs[index], import); };
   if (status) status = co_await inspect::run_concurrently(packs.size(), standby_.get_concurrency(), copy_item);
@@ -70,7 +73,16 @@ Task<Status> ImportShipper::copy_uploaded_packs(std::string prefix, Import& impo
 Task<Status> ImportShipper::copy_uploaded_pack(PackId pack, Import& import) {
   if (import.is_committing) co_return Status();
   const Result<uint32_t> total_bytes = co_await standby_.copy_pack(pack, std::nullopt);
-  co_return total_bytes.map([&](uint32_t byte_count) { import.total_bytes[pack] = byte_count; });
+  co_return total_bytes.map([&](uint32_t byte_count) {
+    import.total_bytes[pack] = byte_count;
+    report_progress();
+  });
+}
+
+void ImportShipper::report_progress() const {
+  uint64_t pack_count = 0;
+  for (const auto& [id, import] : imports_) pack_count += import.uploaded_count - import.total_bytes.size();
+  progress_.pending_import_pack_count = pack_count;
 }
 
 }  // namespace fstore::copy

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "admin/copy/standby_progress.h"
 #include "admin/copy/standby_store.h"
 #include "runtime/base/task_group.h"
 
@@ -12,7 +13,9 @@ namespace fstore::copy {
 // Copies the packs of imports while they are being uploaded, because the log after a commit waits for all of them.
 class ImportShipper {
  public:
-  explicit ImportShipper(StandbyStore& standby) : standby_(standby) {}
+  ImportShipper(StandbyStore& standby, StandbyProgress& progress) : standby_(standby), progress_(progress) {
+    report_progress();
+  }
 
   // The standby's log or checkpoint must have the lease, so that no primary there uses its names for another import.
   void apply_lease(const Lease& lease);
@@ -25,14 +28,17 @@ class ImportShipper {
   struct Import {
     bool is_committing = false;
     absl::btree_map<PackId, uint32_t> total_bytes;  // Of the packs that have been copied.
+    size_t uploaded_count = 0;
     TaskGroup task;
   };
 
   Task<> follow_import(LeaseId id, Import& import);
   Task<Status> copy_uploaded_packs(std::string prefix, Import& import);
   Task<Status> copy_uploaded_pack(PackId pack, Import& import);
+  void report_progress() const;
 
   StandbyStore& standby_;
+  StandbyProgress& progress_;
   absl::btree_set<PackId> provided_packs_;
   std::map<LeaseId, Import> imports_;  // The open ones.
 };

@@ -78,7 +78,7 @@ class StandbyCopier {
   }
 
   Task<Status> ship_changes() {
-    ImportShipper imports(standby_);
+    ImportShipper imports(standby_, progress_);
     for (const auto& [id, lease] : checkpoints_.get_leases()) imports.apply_lease(lease);
     LogShipper log(standby_, imports, standby_.get_root().value_or(Root()).checkpoint.point, source_.get_retry_limit(),
                    progress_);
