@@ -13,7 +13,7 @@ class Verdict:
         self.check_counts: Counter[str] = Counter()
         self.violations: defaultdict[str, list[str]] = defaultdict(list)
 
-    def record_check(self, name: str, is_satisfied: bool, operation: Operation, expected: object = "") -> None:
+    def record_check(self, name: str, is_satisfied: bool, operation: object, expected: object = "") -> None:
         self.check_counts[name] += 1
         if not is_satisfied:
             self.violations[name].append(f"{operation}; expected {expected!r:.400}")
