@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from harness.client import Client
+from harness.client import Client, get_error_code
 from harness.feed import TRANSIENT_ERROR_CODES, read_feed, replay_records
 from harness.transfer import read_tables
 from harness.waiting import wait_until
@@ -170,3 +170,26 @@ def test_lost_segment_is_never_skipped(cluster):
         lambda: "no longer has the segment" in reader.expect_error("UNAVAILABLE", "LOG.READ", positions[0]).text,
         "the node reports the segment",
     )
+
+
+@pytest.mark.xfail(reason="the cursor is compared with the position gaps only before the wait")
+def test_waiting_consumer_learns_that_its_cursor_is_a_lost_write(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(use_proxies=True, create_history="1h")
+    follower = cluster.start_follower(use_proxies=True)
+    primary.store_proxy.reject_requests("PUT")
+    cursor = primary.connect().write("TABLE.CREATE", "lost")
+    follower.wait_for_info(applied_position=cursor)
+    follower.store_proxy.block()
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    cluster.accept_loss_of_log()
+    successor = cluster.start_primary()
+    for name in ("first", "second"):
+        successor.wait_for_checkpoint(successor.connect().write("TABLE.CREATE", name))
+    client = follower.connect()
+    client.send("LOG.READ", cursor)
+    follower.store_proxy.heal()
+    while (reply := client.receive()) == [cursor, []]:
+        client.send("LOG.READ", cursor)
+    assert get_error_code(reply) == "DIVERGED", reply
