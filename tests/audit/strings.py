@@ -86,16 +86,21 @@ class StringClient:
         name = self._random.choices(list(weights), list(weights.values()))[0]
         key, value, duration_ms = self._random.choice(KEYS), next(self._values), self._random.choice(DURATIONS_MS)
         put: list[Argument] = ["SET", key, value, *(["PX", duration_ms] if duration_ms else [])]
+        rows = [part for each in KEYS for part in (TABLE, each)]
         commands: dict[str, list[list[Argument]]] = {
             "GET": [["GET", key]],
             "MGET": [["MGET", *KEYS]],
-            "ROW.MGET": [["ROW.MGET", len(KEYS), *(part for each in KEYS for part in (TABLE, each)), "BARRIER"]],
+            "ROW.MGET": [["ROW.MGET", len(KEYS), *rows, "BARRIER"]],
             "SET": [put],
             "GETSET": [[*put, "GET"]],
             "SETNX": [["MULTI"], ["MGET", *KEYS], [*put, "NX"], ["EXEC"]],
             "RENAME": [
-                *(["MULTI"], ["TABLE.CREATE", STAGED_TABLE], ["ROW.PUT", STAGED_TABLE, key, value]),
-                *(["TABLE.DROP", TABLE], ["TABLE.RENAME", STAGED_TABLE, TABLE], ["EXEC"]),
+                ["MULTI"],
+                ["TABLE.CREATE", STAGED_TABLE],
+                ["ROW.PUT", STAGED_TABLE, key, value],
+                ["TABLE.DROP", TABLE],
+                ["TABLE.RENAME", STAGED_TABLE, TABLE],
+                ["EXEC"],
             ],
         }
         operation = StringOperation(name, get_wall_time_ms(), code=CONNECTION_LOST)
