@@ -100,3 +100,9 @@ adds 31 to 34%. A slower pacing was not tried; the rate has a fifth to spare.
 
 The record of a purge first had its prefix. A table that was renamed into the prefix, purged and renamed back matched neither by its old name nor by its present one, so the feed
 returned its purged rows. The record now has the ids of the selected tables, about 3 bytes each. A purge of all tables has only a flag.
+
+## After an accepted loss
+
+A follower that has applied lost writes can reload the new primary's checkpoint, but the feed kept two things of the lost log. The recorded changes of table names reused their schema epochs, so
+a read of the history skipped changes. The tail still had the lost records, and returned them between the surviving ones. Both now check that their last position is still in the node's log:
+it is neither after the applied position nor inside a gap. A request checks its own cursor in the same way after each wait.

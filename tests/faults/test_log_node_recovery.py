@@ -102,15 +102,18 @@ def test_waiting_log_wait_does_not_confirm_a_write_whose_loss_was_accepted(clust
         assert get_error_code(client.receive()) in ("DIVERGED", "BEHIND")
 
 
-@pytest.mark.xfail(reason="the follower restores past table names from the lost schema changes", strict=True)
-def test_feed_of_a_follower_that_has_applied_a_lost_schema_change(cluster, monkeypatch):
+@pytest.mark.parametrize("has_consumer", [False, True])
+def test_feed_of_a_follower_that_has_applied_a_lost_schema_change(cluster, monkeypatch, has_consumer):
     monkeypatch.setenv("FSTORE_CREATE_HISTORY", "1h")
     primary = start_database(cluster)
     follower = cluster.start_follower()
     cursor = follower.get_info()["checkpoint_position"]
+    if has_consumer:  # The follower then keeps the changes that it applies in memory.
+        follower.connect().call("LOG.READ", cursor, "WAIT", 0)
     follower.wait_for_checkpoint(put_row(primary, "kept"))
     primary.store_proxy.reject_requests("PUT")
-    follower.wait_for_info(applied_position=primary.connect().write("TABLE.CREATE", "lost"))
+    lost_position = primary.connect().write("TABLE.CREATE", "lost")
+    follower.wait_for_info(applied_position=lost_position)
     time.sleep(0.5)  # The follower applies the next cut.
     follower.pause()
     for node in [primary, *cluster.log_nodes]:
@@ -125,6 +128,7 @@ def test_feed_of_a_follower_that_has_applied_a_lost_schema_change(cluster, monke
         assert follower.wait_for_exit() == 1
         follower.restart()
         follower.wait_until_serving()
+    follower.connect().expect_error("DIVERGED", "LOG.READ", lost_position, "WAIT", 0)
     assert list_changes(read_feed(follower.connect(), cursor, position)) == [
         [b"put", b"t", b"kept", b"value"],
         [b"drop", b"t", None, None],

@@ -12,6 +12,8 @@ constexpr size_t kMaxNameChangeCount = 16384;
 }  // namespace
 
 void AdoptedCheckpoints::record_snapshot(const Snapshot& snapshot) {
+  if (!has_position(snapshot, end_position_)) *this = {};
+  end_position_ = snapshot.point.position;
   const LogPoint& point = snapshot.checkpoint.point;
   if (point.schema_epoch > end_epoch_) start_epoch_ = end_epoch_ = point.schema_epoch;
   record_name_changes(snapshot);

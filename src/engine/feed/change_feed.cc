@@ -82,6 +82,12 @@ Task<FeedBatch> ChangeFeed::collect_batch(const FeedRequest& request) {
   const Position applied_position = engine_.get_snapshot()->point.position;
   const TimePoint scan_deadline = get_current_time() + kMaxScanDuration;
   while (batch.changes.empty() && !batch.refusal) {
+    discard_lost_tail();
+    if (!has_position(*engine_.get_snapshot(), batch.next_cursor)) {
+      batch.next_cursor = request.cursor;
+      co_await wait_for_cursor(request, batch);
+      continue;
+    }
     const TimePoint now = get_current_time();
     if (batch.next_cursor < tail_->get_start_position()) {
       if (now >= scan_deadline) break;
@@ -176,7 +182,12 @@ void ChangeFeed::restart_tail() {
   tail_changed_.notify_all();
 }
 
+void ChangeFeed::discard_lost_tail() {
+  if (!has_position(*engine_.get_snapshot(), tail_->get_end_position())) restart_tail();
+}
+
 void ChangeFeed::append_to_tail(SharedBytes bytes) {
+  discard_lost_tail();
   const Position position = tail_->get_end_position();
   const Result<Segment> segment = decode_segment(std::move(bytes));
   if (!segment || segment->header.get_gap_start() > position) return restart_tail();

@@ -43,6 +43,7 @@ class ChangeFeed {
 
   // Starts an empty tail at the applied position.
   void restart_tail();
+  void discard_lost_tail();
   void append_to_tail(SharedBytes bytes);
   Task<> maintain_state();
 
