@@ -46,7 +46,8 @@ knew each row's probability would reach about 0.41. So the policy is not at faul
 | Every rebuilt page is compressed at once | 0.568, for 0.5 µs more per read on the adoption thread |
 
 None was kept. I had expected much from dropping the cold leaves of runs: it saves 1.8 µs of adoption per read, but appended rows and scans then miss more than older rows gain. The last line moves
-work to the thread that is already starved. What would help is a layout with fewer bytes in runs, or a range filter for them.
+work to the thread that is already starved. I concluded that a layout with fewer bytes in runs would help, or a range filter for them.
+That was wrong too: see [warming from packs](warming-from-packs.md).
 
 ## Other attempts
 

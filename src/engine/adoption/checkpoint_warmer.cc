@@ -39,7 +39,7 @@ class RebuildSink final : public PageSink {
  private:
   bool has_hot_row(PageView leaf) {
     if (!hot_keys_) hot_keys_.emplace(replaced_pages_, loader_);
-    return hot_keys_->intersects_range(leaf.get_key(0), std::string(leaf.get_key(leaf.get_entry_count() - 1)) + '\0');
+    return hot_keys_->count_bytes(leaf.get_key(0), std::string(leaf.get_key(leaf.get_entry_count() - 1)) + '\0') > 0;
   }
 
   std::span<const PageReference> expected_pages_;
@@ -86,9 +86,15 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
       continue;
     }
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
-    if (std::ranges::any_of(table.updated, is_missing)) {
-      rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
-                    collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
+    if (!new_page_fetcher_.has_packs(table.updated)) {
+      if (std::ranges::any_of(table.updated, is_missing)) {
+        rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
+                      collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
+      }
+    } else if (!is_merge) {
+      for (const PageReference& page : table.updated) {
+        if (is_missing(page)) new_page_fetcher_.copy_page(page, Admission::kEncoded);
+      }
     }
     size_t missing_bytes = 0;
     for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
@@ -138,7 +144,9 @@ Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, Tim
   Future<Status> fetched =
       tasks.spawn(new_page_fetcher_.warm_pages(std::move(remaining_pages_), Admission::kEncoded, deadline));
   const Status merges_warmed = co_await warm_merged_tables(changes, deadline, pacing_period / kMergePeriodDivisor);
-  FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
+  const Status status = co_await fetched;
+  new_page_fetcher_.set_packs(nullptr);
+  FSTORE_CO_RETURN_IF_ERROR(status);
   co_return merges_warmed;
 }
 
