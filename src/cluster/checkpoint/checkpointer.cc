@@ -116,7 +116,8 @@ void Checkpointer::update_backlog(const Manifest& manifest) {
     forced.tables.push_back(std::move(*entry));
   }
   if (!forced.tables.empty()) backlog_.apply_manifest(forced);
-  feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes);
+  feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes,
+                                     get_current_time());
 }
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.

@@ -1,6 +1,7 @@
 #include "cluster/checkpoint/merge_backlog.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/table/merge_policy.h"
 #include "runtime/base/coverage.h"
@@ -22,6 +23,13 @@ constexpr uint64_t kPendingBudgetFactor = 2;
 constexpr double kRateBudgetIntervalCount = 4;
 // Bounds the cursors of a step.
 constexpr uint32_t kMaxSourceRunCount = 32;
+
+// The backlog of a table relative to its size.
+double compute_excess_ratio(const TableDescriptor& table, const TableLayout& layout) {
+  const uint64_t allowed_bytes =
+      compute_max_deferred_bytes(table, layout) + kMinLimitThresholdCount * layout.merge_threshold_bytes;
+  return std::max(static_cast<double>(count_run_bytes(table)) / static_cast<double>(allowed_bytes + 1) - 1, 0.0);
+}
 
 }  // namespace
 
@@ -67,6 +75,7 @@ void MergeBacklog::refill_rate_budget() {
 void MergeBacklog::start_base_merges() {
   struct Candidate {
     bool can_wait;
+    double negative_excess_ratio;  // The tables whose writes are limited most go first, after the forced ones.
     uint64_t serial;
     TableId table;
     uint32_t run_count;
@@ -81,7 +90,8 @@ void MergeBacklog::start_base_merges() {
                   layout.format >= StoredFormat::k5 ? kMaxSourceRunCount : 1});
     const bool is_urgent = is_merge_forced(id) || is_merge_urgent(entry.table, layout);
     if (run_count > 0 && (is_urgent || is_merge_overdue(entry.table, layout))) {
-      candidates.push_back({!is_urgent, entry.serial, id, run_count});
+      const double excess_ratio = is_merge_forced(id) ? HUGE_VAL : compute_excess_ratio(entry.table, layout);
+      candidates.push_back({!is_urgent, -excess_ratio, entry.serial, id, run_count});
     }
   }
   std::ranges::sort(candidates);

@@ -1,28 +1,56 @@
 #include "cluster/checkpoint/write_credits.h"
 
+#include <algorithm>
+
 #include "storage/format/page.h"
 
 namespace fstore {
+namespace {
 
-// A client takes at most as much of the reserve as it leaves.
-bool WriteCredits::Credit::covers_demand(const Demand& demand) const {
-  if (byte_count > 0) return true;
-  const auto entry = used_reserve_bytes.find(demand.client);
-  const int64_t used_bytes = entry != used_reserve_bytes.end() ? entry->second : 0;
-  return used_bytes + demand.byte_count <= reserve_bytes - demand.byte_count;
+// Each step wakes all clients that wait for credit.
+constexpr int64_t kReleaseStepCount = 20;
+constexpr Duration kMaxReleasePeriod = 1s;
+
+}  // namespace
+
+bool WriteCredits::Credit::has_released_bytes(int64_t step_count) const {
+  return used_bytes * kReleaseStepCount < byte_count * step_count;
 }
 
-void WriteCredits::replace_credits(const ByteCounts& byte_counts, size_t reserve_bytes) {
+// A client takes at most as much of the reserve as it leaves.
+bool WriteCredits::Credit::covers_demand(const Demand& demand, int64_t step_count) const {
+  if (has_released_bytes(step_count)) return true;
+  const auto entry = used_reserve_bytes.find(demand.client);
+  const int64_t client_bytes = entry != used_reserve_bytes.end() ? entry->second : 0;
+  return client_bytes + demand.byte_count <= reserve_bytes - demand.byte_count;
+}
+
+int64_t WriteCredits::count_released_steps(TimePoint now) const {
+  return std::clamp<int64_t>((now - grant_time_) / step_duration_ + 1, 1, kReleaseStepCount);
+}
+
+void WriteCredits::replace_credits(const ByteCounts& byte_counts, size_t reserve_bytes, TimePoint now) {
   std::map<TableId, Credit> credits;
   for (const auto& [table, byte_count] : byte_counts) {
     credits.emplace(table, Credit{byte_count, static_cast<int64_t>(reserve_bytes / byte_counts.size())});
   }
   const MutexLock lock(mutex_);
+  for (const auto& [table, old] : credits_) {
+    const auto entry = credits.find(table);
+    if (entry == credits.end()) continue;
+    // Any positive credit admits a write of any size, so an excess is deducted.
+    const int64_t excess_bytes = old.used_bytes - old.byte_count;
+    entry->second.byte_count =
+        std::max(entry->second.byte_count, std::min(old.used_bytes, old.byte_count - excess_bytes) / 2);
+  }
   credits_.swap(credits);
   is_empty_ = credits_.empty();
+  const Duration period = now - std::max(std::exchange(grant_time_, now), now - kMaxReleasePeriod);
+  step_duration_ = std::max(period / kReleaseStepCount, Duration(1));
 }
 
-std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecord& record, uint64_t client) {
+std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecord& record, uint64_t client,
+                                                                  TimePoint now) {
   if (is_empty_) return std::nullopt;
   const MutexLock lock(mutex_);
   ByteCounts byte_counts;
@@ -30,12 +58,14 @@ std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecor
     if (!operation.changes_row() || !credits_.contains(operation.table)) continue;
     byte_counts[operation.table] += static_cast<int64_t>(get_stored_size(operation.get_row()));
   }
+  const int64_t step_count = count_released_steps(now);
   for (const auto& [table, byte_count] : byte_counts) {
-    if (const Demand demand{table, client, byte_count}; !credits_.at(table).covers_demand(demand)) return demand;
+    const Demand demand{table, client, byte_count};
+    if (!credits_.at(table).covers_demand(demand, step_count)) return demand;
   }
   for (const auto& [table, byte_count] : byte_counts) {
-    if (Credit& credit = credits_.at(table); credit.byte_count > 0) {
-      credit.byte_count -= byte_count;
+    if (Credit& credit = credits_.at(table); credit.has_released_bytes(step_count)) {
+      credit.used_bytes += byte_count;
     } else {
       credit.reserve_bytes -= byte_count;
       credit.used_reserve_bytes[client] += byte_count;
@@ -44,10 +74,16 @@ std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecor
   return std::nullopt;
 }
 
-bool WriteCredits::has_credit(const Demand& demand) const {
+bool WriteCredits::has_credit(const Demand& demand, TimePoint now) const {
   const MutexLock lock(mutex_);
   const auto entry = credits_.find(demand.table);
-  return entry == credits_.end() || entry->second.covers_demand(demand);
+  return entry == credits_.end() || entry->second.covers_demand(demand, count_released_steps(now));
+}
+
+TimePoint WriteCredits::get_next_release_time(TimePoint now) const {
+  const MutexLock lock(mutex_);
+  const int64_t step_count = credits_.empty() ? kReleaseStepCount : count_released_steps(now);
+  return step_count < kReleaseStepCount ? grant_time_ + step_count * step_duration_ : kNoDeadline;
 }
 
 }  // namespace fstore

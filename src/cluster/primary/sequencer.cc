@@ -16,6 +16,7 @@ using Outcome = WriteResult::Outcome;
 constexpr size_t kLogBytesPerCpuCost = 256;
 constexpr int kChecksPerTimeout = 20;
 constexpr size_t kPrefetchDistance = 4;  // In writes.
+constexpr size_t kWritesPerBacklogTurn = 32;
 constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
@@ -96,11 +97,19 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
 }
 
 Task<> Sequencer::run_client(Client& client) {
-  for (; !client.writes.empty(); client.writes.pop_front()) {
+  for (size_t count = 1; !client.writes.empty(); client.writes.pop_front(), ++count) {
+    if (count % kWritesPerBacklogTurn == 0) co_await wait_for_backlog_turn(client.writes.front().request);
     const Status status = co_await sequence_first_write(client);
     if (!status) send_reply(client.writes.front().reply, {Outcome::kUnavailable, 0, status.error().message});
   }
   clients_.erase(clients_.find(client.id));
+}
+
+// One client at a time works off the writes that have queued behind a wait, and the executor's other work runs in
+// between. Otherwise, the end of such a wait would delay all other tenants.
+Task<> Sequencer::wait_for_backlog_turn(const RequestContext& request) {
+  const Result<FairSemaphore::Permit> permit = co_await backlog_turn_.acquire_permit(request);
+  co_await yield_to_executor();
 }
 
 Task<Status> Sequencer::sequence_first_write(Client& client) {
@@ -166,7 +175,8 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       continue;
     }
     const std::optional<WriteCredits::Demand> unmet_demand =
-        resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id) : std::nullopt;
+        resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id, get_current_time())
+                            : std::nullopt;
     if (!unmet_demand) {
       append_write(std::move(write), std::move(*turn), std::move(*overlay));
       co_return Status();
@@ -174,9 +184,10 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     record_rare_branch("write waits for a merge");
     overlay.reset();
     *turn = {};
-    while (!feedback_.credits.has_credit(*unmet_demand)) {
+    while (!feedback_.credits.has_credit(*unmet_demand, get_current_time())) {
       FSTORE_CO_RETURN_IF_ERROR(
-          co_await wait_for_checkpoint(client, "writes to this table arrive faster than they can be merged"));
+          co_await wait_for_checkpoint(client, "writes to this table arrive faster than they can be merged",
+                                       feedback_.credits.get_next_release_time(get_current_time())));
     }
   }
 }
@@ -265,8 +276,8 @@ Task<Status> Sequencer::reserve_copied_bytes(Write& write, size_t byte_count) co
   co_return make_refusal(kMemoryTimeoutReason);
 }
 
-// It may also resume earlier.
-Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view reason) {
+// It also resumes at `wakeup_time`, and may resume earlier.
+Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view reason, TimePoint wakeup_time) {
   const RequestContext& request = client.writes.front().request;
   const TimePoint now = get_current_time();
   if (const auto entry = overloading_tenants_.find(request.tenant); entry != overloading_tenants_.end()) {
@@ -275,13 +286,13 @@ Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view rea
   }
   if (client.is_overloading || now >= request.deadline) co_return make_refusal(reason);
   client.is_waiting_for_checkpoint = true;
-  co_await checkpoint_waiters_.wait(request.deadline);
+  co_await checkpoint_waiters_.wait(std::min(request.deadline, wakeup_time));
   client.is_waiting_for_checkpoint = false;
   co_return Status();
 }
 
-void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation overlay) {
-  SequencedWrite& sequenced = sequenced_.emplace_back(SequencedWrite{std::move(write), std::move(turn.log_permit)});
+void Sequencer::append_write(Write&& write, Turn&& turn, OverlayShares::Reservation&& overlay) {
+  SequencedWrite& sequenced = sequenced_.emplace_back(std::move(write), std::move(turn.log_permit));
   if (auto* resolved = std::get_if<ResolvedTransaction>(&turn.validation)) {
     sequenced.result = std::move(resolved->result);
     sequenced.record = std::move(resolved->record);
@@ -350,7 +361,7 @@ bool Sequencer::try_expire_rows(TableId table, std::vector<std::string> keys) {
   if (expirer_bytes_ >= kMaxExpirerBytes) return false;
   std::optional<OverlayShares::Reservation> overlay =
       overlay_shares_.try_reserve({kNoTenant, kExpirerClient}, byte_count);
-  if (!overlay || feedback_.credits.consume_credits(record, kExpirerClient)) return false;
+  if (!overlay || feedback_.credits.consume_credits(record, kExpirerClient, get_current_time())) return false;
   record_rare_branch("expired rows deleted");
   replica_.engine.get_expiry_statistics().expired_row_count += record.size();
   append_expirer_record(std::move(record), std::move(buffers), byte_count);
@@ -360,8 +371,10 @@ bool Sequencer::try_expire_rows(TableId table, std::vector<std::string> keys) {
 }
 
 void Sequencer::append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count) {
-  SequencedWrite& entry = sequenced_.emplace_back(
-      SequencedWrite{.record = std::move(record), .buffers = std::move(buffers), .expirer_bytes = byte_count});
+  SequencedWrite& entry = sequenced_.emplace_back();
+  entry.record = std::move(record);
+  entry.buffers = std::move(buffers);
+  entry.expirer_bytes = byte_count;
   expirer_bytes_ += byte_count;
   uncommitted_rows_.add_record(entry.record, /*is_sorted=*/false);
   append_record(entry.record);
@@ -398,10 +411,13 @@ void Sequencer::reply_to_committed_writes() {
     if (sequenced.has_deadlines || sequenced.names)
       deadlines_.note_committed_record(sequenced.record, sequenced.has_deadlines);
     expirer_bytes_ -= sequenced.expirer_bytes;
-    send_reply(sequenced.write.reply, std::move(sequenced.result));
     // Freeing a million mutations would delay the next replies.
-    if (is_large(sequenced.write))
+    if (is_large(sequenced.write)) {
       replica_.reclaimer.retire(std::make_shared<Transaction>(std::move(sequenced.write.transaction)));
+    } else {
+      sequenced.result.transaction = std::move(sequenced.write.transaction);
+    }
+    send_reply(sequenced.write.reply, std::move(sequenced.result));
   }
 }
 
@@ -493,7 +509,7 @@ void Sequencer::take_write(Write& write, std::vector<ClientWrite>& output) {
   --unanswered_count_;
 }
 
-void Sequencer::send_reply(Reply& reply, WriteResult result) {
+void Sequencer::send_reply(Reply& reply, WriteResult&& result) {
   if (!reply) return;
   reply->set_value(std::move(result));
   reply.reset();

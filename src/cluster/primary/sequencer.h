@@ -102,6 +102,10 @@ class Sequencer {
     bool is_overloading = false;  // Its writes are refused instead of waiting for a checkpoint.
   };
   struct SequencedWrite {
+    SequencedWrite() = default;
+    SequencedWrite(Write&& sequenced_write, FairSemaphore::Permit&& permit)
+        : write(std::move(sequenced_write)), log_permit(std::move(permit)) {}
+
     Write write;
     FairSemaphore::Permit log_permit;
     WriteResult result;
@@ -119,6 +123,7 @@ class Sequencer {
   };
 
   Task<> run_client(Client& client);
+  Task<> wait_for_backlog_turn(const RequestContext& request);
   // These fail with the reason for which the client's first write is refused.
   Task<Status> sequence_first_write(Client& client);
   Task<Result<Turn>> validate_at_once(const Write& write, ConditionReader& conditions);
@@ -126,8 +131,8 @@ class Sequencer {
   Task<Status> fetch_condition_pages(const Client& client, ConditionReader& conditions) const;
   Task<Status> wait_for_tenant_sizes(TimePoint deadline) const;
   Task<Status> reserve_copied_bytes(Write& write, size_t byte_count) const;
-  Task<Status> wait_for_checkpoint(Client& client, std::string_view reason);
-  void append_write(Write write, Turn turn, OverlayShares::Reservation overlay);
+  Task<Status> wait_for_checkpoint(Client& client, std::string_view reason, TimePoint wakeup_time = kNoDeadline);
+  void append_write(Write&& write, Turn&& turn, OverlayShares::Reservation&& overlay);
   // Also sets the log time if that has advanced, and if the database has deadlines.
   Position append_record(const LogRecord& record);
   void append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count);
@@ -138,7 +143,7 @@ class Sequencer {
   Task<> release_checkpointed_overlay();
   Task<> watch_waiting_writes();
   void find_overloading_tenants();
-  void send_reply(Reply& reply, WriteResult result);
+  void send_reply(Reply& reply, WriteResult&& result);
   void take_write(Write& write, std::vector<ClientWrite>& output);
   void abandon_sequenced_write(SequencedWrite& sequenced, std::string reason);
 
@@ -163,6 +168,7 @@ class Sequencer {
   OverlayShares overlay_shares_;
   FairSemaphore& log_capacity_;
   FairSemaphore preparation_turn_{"the validation of large transactions", 1};
+  FairSemaphore backlog_turn_{"the sequencing of queued writes", 1};
   TransactionPreparation* preparation_ = nullptr;
   // Until these times, the tenants' writes are refused instead of waiting for a checkpoint.
   std::map<TenantId, TimePoint> overloading_tenants_;

@@ -144,6 +144,7 @@ struct WriteResult {
   std::vector<IncrementResult> incremented_values;  // In the order of the increments.
   std::vector<RowReport> row_reports;               // In the order of the updates.
   std::string key;
+  Transaction transaction;  // Returned, so that the thread that has allocated it also frees it. It may be empty.
 };
 
 }  // namespace fstore

@@ -80,6 +80,25 @@ TEST_F(OverloadTest, SmallWritesCommitWhileSeveralClientsFloodTheSameTable) {
   EXPECT_LT(get_snapshot(0)->get_overlay_bytes(), 3 * kMiB);
 }
 
+TEST_F(OverloadTest, OtherTenantsWriteDoesNotWaitForAWholeBacklog) {
+  constexpr size_t kQueuedWriteCount = 1000;
+  commit_write({"TABLE.CREATE", "other"});
+  std::vector<Future<Response>> replies = send_writes(1);
+  for (size_t index = 0; index < kQueuedWriteCount; ++index) {
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "v"}));
+  }
+  run_for(100ms);
+  const Position start_position = get_snapshot(0)->point.position;
+  get_node(0).get_executor(ExecutorRole::kControl).set_preemption([] { return 10us; });
+  remove_faults(0);
+  const uint64_t checkpoint_id = get_snapshot(0)->checkpoint.id;
+  ASSERT_TRUE(run_until([&] { return get_snapshot(0)->checkpoint.id > checkpoint_id; }));
+  const Response response = wait_for_reply(get_node(0).connect_client()->send_command({"ROW.PUT", "other", "k", "1"}));
+  EXPECT_GT(response.get_position(), start_position + 1);
+  EXPECT_LT(response.get_position(), start_position + kQueuedWriteCount / 2);
+  for (const Future<Response>& reply : replies) EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+}
+
 // The table "t" has used its credit, and the merge that would renew it does not proceed.
 class MergeBacklogTest : public ClusterFixture {
  protected:
