@@ -85,7 +85,7 @@ class StringClient:
         weights = {"GET": 20, "MGET": 20, "ROW.MGET": 15, "SET": 10, "GETSET": 10, "SETNX": 10, "RENAME": 1}
         name = self._random.choices(list(weights), list(weights.values()))[0]
         key, value, duration_ms = self._random.choice(KEYS), next(self._values), self._random.choice(DURATIONS_MS)
-        put: list[Argument] = ["SET", key, value, *(["PX", duration_ms] if duration_ms else [])]
+        put: list[Argument] = ["SET", key, value, "PX", duration_ms] if duration_ms else ["SET", key, value]
         rows = [part for each in KEYS for part in (TABLE, each)]
         commands: dict[str, list[list[Argument]]] = {
             "GET": [["GET", key]],

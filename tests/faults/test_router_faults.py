@@ -143,3 +143,25 @@ def test_write_on_a_slow_link_is_refused_at_the_deadline_of_a_failover(cluster):
     assert get_error_code(client.receive()) == "UNAVAILABLE"
     router.wait_for_info(has_primary=1)
     assert client.read_latest("ROW.GET", "t", 0) is None
+
+
+@pytest.mark.xfail(reason="the router keeps requiring the lost position that it has delivered", strict=True)
+def test_reads_resume_after_the_loss_of_a_delivered_position_was_accepted(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower()
+    router = start_router(cluster)
+    primary.connect().write_to_store("TABLE.CREATE", "shop:t")
+    primary.store_proxy.reject_requests("PUT")
+    lost_position = primary.connect().write("ROW.PUT", "shop:t", "key", "lost")
+    router.connect().read("ROW.GET", "shop:t", "key", "AFTER", lost_position)
+    follower.pause()  # It links the next primary to the router's database.
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    cluster.accept_loss_of_log()
+    successor = cluster.start_primary()
+    for name in ("other:a", "other:b"):
+        successor.wait_for_checkpoint(position := successor.connect().write("TABLE.CREATE", name))
+    follower.resume()
+    follower.wait_for_info(applied_position=position)
+    assert router.connect().read("ROW.GET", "shop:t", "key", "WAIT", 3000).result is None
