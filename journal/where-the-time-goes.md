@@ -6,3 +6,57 @@
    followers, where does a read's time go, what gives way first at the peak, and is resource use flat for an hour with faults? That takes 13 machines with 86 cores.
 2. The [runs at 4 TB](large-database.md) recorded latencies, but not what the machines did meanwhile, and had no history. Which resource limits each phase, and why are the last machines last?
    That takes the same 242 machines, for about 220 core-hours.
+
+`bench/run.py timeline` [records and reports](../docs/benchmarking.md#where-the-time-goes) the figures: the kernel's counters of every machine each 2 s, and each node's histograms of what its reads waited for.
+All machines are virtual, with AMD EPYC cores whose speed differs by up to a factor of 2. Their network is a tunnel that uses their own cores. Each row is one run.
+
+## The main job at full size
+
+4 TB of JSON rows in 16,000 tables on SeaweedFS, with the default history, eight followers, 110 cache nodes, three log nodes and a router beside each generator. There were 10,000 writes/s and 20 schema changes/s.
+The commit was 9cc27982 for the import, and then 84569d29 with the change of ef891304. All 24 million answers were checked, and none was wrong.
+
+| Phase | Measured | The limit, and how it is counted | Half; 90%; the last | Time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Import, by 110 machines of one core | 438 s | 300 s: the CPU time that they used, spread evenly. Without the store's share of it, 140 s. **1.5 times the limit** | 307; 342; 438 s | 96% computing: 44 for generating and packing rows, and 45 in the store. 4% steal time, 0.3% idle. The disk was 1% busy, and no rows crossed the network. | Of the last three, two had slower processors (35 MB/s against 49), and one had 30% more rows. |
+| Filling 118 empty disks with 1.6 TB | 430 s | 105 s: 13.9 GB for each, on one core that is 46% busy at 62 MB/s. **4.1 times**, and 2.4 at the 90% | 220; 256; 430 s | 31% sending, in the tunnel; 14% computing, 8 of them in fstore; 16% steal time; 1% disk. 37% idle, of which about a third is the first 30 s, while the download budget grows. | A slower machine: 39% steal time, and 5% idle. The two before it had 16 and 23%, and got 47 MB/s. |
+| Until the followers are ready | 392 s | The fill's 105 s. **3.7 times** | 391; 392; 392 s | 77% idle | Waiting for others. All eight had their own disks filled after 183 s, and 99% of the packs had a copy after 278 s. They then waited for that slowest machine. |
+| 5,000 reads/s per follower, for 120 s after 240 s of warm-up | Typical read 6.1 ms; slowest 1% 55 ms. None failed. | One bare round trip to the follower, and for 62% of the reads a second to a peer. A null server's took 4.4 ms in the same seconds, and 12.7 at the p99. **The median is at the limit, and the p99 is 2.1 times two round trips** | | The mean read took 12.3 ms in its router: 7.2 on the network to the follower and back, 4.3 for a peer's page, 0.5 behind earlier requests, 0.25 for a proof, 0.12 for the store and 0.17 computing. Followers were 57% idle. | Peers: 1% of the reads waited 25 to 50 ms for one. 0.2% gave up on the only copy, and took 57 ms from the store. |
+| The primary loses its power | 1.4 s until there is a new one. 1,237 reads and 15,495 writes failed. | 1 s of silence, and three PUTs | | 1.0 s waiting for the timeout, 0.4 s for the store | The failed reads had `MAXSTALE 1000`. |
+| **40,000 reads/s per follower**, for 60 s on a new hot set | **120,000 of 320,000 reads/s were answered.** The rest were refused or timed out. | The network. A follower's machine ends at about 57,000 packets/s, and this rate needs about 130,000, by extrapolation. The bare network's median rose to 124 ms. | | The mean read took 1,165 ms in its router: **836 behind earlier requests** on the follower, 6 for a peer, 2 for the store, 2 for a proof and 0.09 computing. Followers were 39% idle. | Overload that is shed too late. Reads also spilled to the primary and filled its network, so the median write took 929 ms instead of 12. |
+
+The second and third rows start at the same time. The median and p99 are those of the median second.
+
+## The full rate, on 12 GiB
+
+Only a smaller database fits the followers' own disks, and so keeps reads off the tunnel. Eight followers have 4 CPUs, 1 GiB and a device each, and their generators use the machine's other 4 CPUs.
+The commit was 9cc27982, with three log nodes and the default history.
+
+| Phase | Measured | The limit, and how it is counted | Half; 90%; the last | Time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Filling 8 empty disks with 5 GB each | 29 s | 8 s, at the 630 MB/s that one machine's tunnel was seen to carry. **3.6 times** | 21; 29; 29 s | 67% idle, 12% steal time, 10% sending and 5% in fstore. The device was 26% busy. | 15 and 23% steal time, against 12 |
+| 40,000 reads/s each, for 60 s | Typical read 0.22 ms; slowest 1% 1.8 ms, and 212 ms in the worst second. None failed. | 0.04 ms of CPU time, and for a third of the reads a device read. The device's own p99 was 1 to 2 ms. **Under twice the limit** in the median second | The followers' p99 over the whole run with its warm-up: 9.8 ms; 1,183; 1,183 | Of a mean of 0.43 ms in the node: 0.14 for the device, 0.15 behind earlier requests and 0.04 computing. Machines: 46% computing, 10% steal time and 44% idle. | Steal time. During the warm-up one machine lost up to 65% for 6 s, and its follower refused 42,468 reads. |
+| The peak: 82,000 reads/s each, and 50,000 writes/s | Typical read 20 ms; slowest 1% 652 ms. **6% failed.** | 4 CPUs. Readers need 2.8, the other threads 0.65, and interrupts 0.45. | | Of a mean of 45 ms in the node: **38.5 behind earlier requests**, 1.1 for a proof, 0.4 for a peer, 0.3 for the device and 0.03 computing. A follower's CPUs were 1 to 7% idle, and its device 81% busy. | The CPUs are full, so every stall leaves a backlog. The disks also fell behind; see below. |
+
+## What follows from it
+
+- **At the usual rate the machines mostly wait,** for the device or the network, and the read takes under twice what those allow. At 4 TB the network decides everything: 62% of the reads need a peer, because no
+  machine here has more than 22 GB of disk. With 117 peers, requests hardly ever share a packet. That is the test machines' limit, and only eight large disks would remove it.
+- **At the peak the machines are busy,** so each must get less to do: [reads](peak-workload.md), adoption and proofs.
+- **Beyond capacity, nearly all of the time is a standing queue,** in both runs. Load must be shed sooner, and never onto the primary.
+- **The tail of a cold start is one slow machine.** With one copy of each pack, nobody else takes over its share. The two copies that the manual recommends would hide it, but did not fit these disks. That was not tried.
+
+## The disks fell behind at the peak
+
+A follower's disk had as little as 85% of its packs after 100 s, and the share was still falling. 6 to 9% of the reads then went to peers, which costs both ends more CPU time.
+
+My first guess was the disk's writer, which has one request in flight and pauses after each. A trace showed it idle: the device spent 7% of its time on writes.
+The cause was the [pacing of fills](flight-recorder.md#pacing-fills). An adoption that is short of CPU time skips checkpoints, so it gets more packs at once than it can wait for. Those became ordinary
+backfills, which are limited to 32 MiB/s while reads are slow, and the writes bring 65. Such packs are no longer paced.
+
+| After 100 s at the peak | Packs on each of the eight disks | Reads that needed a peer | Failed reads |
+| --- | --- | --- | --- |
+| Before, two runs | 87 to 100%; 85 to 100% | 5.7%; 6.3% | 6.3%; 6.7% |
+| After, one run | 95 to 99% | 2.1% | 8.2% |
+
+So the disks keep up, but no more reads were answered. The last run had more steal time, 6.2% against 6.0 and 3.9, and the runs did not alternate.
+The very first run put the followers on the CPUs that also handle the tunnel's interrupts, and failed 17% of its reads.
