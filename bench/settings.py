@@ -135,6 +135,7 @@ def complete_settings(parser: argparse.ArgumentParser, settings: Settings) -> No
     settings.memory_mib = settings.memory_mib or default_memory_mib
     final_data_mib = settings.data_mib + APPENDED_MIB_PER_S * settings.seconds
     settings.disk_mib = settings.disk_mib or 2 * final_data_mib + GARBAGE_MIB
+    settings.reload = settings.reload and not settings.keep_data  # Some scenarios reload by default.
     settings.store_directory = settings.store_directory or settings.directory
     proxy_cpu_count = (settings.proxy_cpus or None) if set(settings.paths) - {"direct", "tls"} else 0
     settings.cpus = divide_cpus(settings.followers, settings.follower_cpus, proxy_cpu_count, settings.primary_cpus)
