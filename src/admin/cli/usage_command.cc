@@ -14,6 +14,7 @@
 #include "admin/status/usage_ledger.h"
 #include "admin/transfer/file.h"
 #include "runtime/metrics/logging.h"
+#include "storage/format/standby.h"
 #include "storage/object_store/s3_client.h"
 
 namespace fstore {
@@ -66,7 +67,9 @@ Result<boost::json::array> collect_usage(UsageOptions options, UsageLedger& ledg
   const monitoring::ClusterSample sample = prober.take_sample_without_stopped_nodes();
   FSTORE_RETURN_IF_ERROR(sample.root);
   boost::json::array problems;
-  if (sample.find_primary() == nullptr) problems.emplace_back("there is no primary, and only it lists the followers");
+  const bool has_named_standby_nodes = is_unclaimed_standby(*sample.root) && !options.node_addresses.empty();
+  if (sample.find_primary() == nullptr && !has_named_standby_nodes)
+    problems.emplace_back("there is no primary, and only it lists the followers");
   for (const auto& [address, node] : sample.nodes) {
     const auto read_counters = [&](const client::InfoFields&) -> Status {
       if (node.get_text("database_id") != fmt::format("{:016x}", sample.root->database_id)) {
