@@ -172,7 +172,6 @@ def test_lost_segment_is_never_skipped(cluster):
     )
 
 
-@pytest.mark.xfail(reason="the cursor is compared with the position gaps only before the wait")
 def test_waiting_consumer_learns_that_its_cursor_is_a_lost_write(cluster):
     cluster.uses_log_nodes = True
     primary = cluster.start_primary(use_proxies=True, create_history="1h")

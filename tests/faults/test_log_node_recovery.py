@@ -86,7 +86,6 @@ def test_no_node_confirms_a_write_whose_loss_was_accepted(cluster):
         client.expect_error("DIVERGED", "LOG.WAIT", lost_position)
 
 
-@pytest.mark.xfail(reason="the follower takes the new term's stored position for that of its own log", strict=True)
 def test_waiting_log_wait_does_not_confirm_a_write_whose_loss_was_accepted(cluster):
     primary = start_database(cluster)
     follower = cluster.start_follower()
@@ -100,6 +99,8 @@ def test_waiting_log_wait_does_not_confirm_a_write_whose_loss_was_accepted(clust
     put_row(cluster.start_primary(checkpoint_interval="1s"), "later")
     with suppress(ConnectionError):
         assert get_error_code(client.receive()) in ("DIVERGED", "BEHIND")
+    follower.popen.kill()  # It may have exited already, because the store lacks what it has applied.
+    follower.wait_for_exit()
 
 
 @pytest.mark.parametrize("has_consumer", [False, True])

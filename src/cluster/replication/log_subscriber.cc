@@ -190,7 +190,12 @@ void LogSubscriber::handle_message(Stream& stream, const Heartbeat& heartbeat) {
   contact_.heartbeat = heartbeat;
   contact_.exit_time.reset();
   if (!stream.is_verified) return contact_.heartbeat.read_key.clear();
-  replica_.engine.note_stored_position(heartbeat.stored_position);
+  // The position also covers the lower ones that this node has applied, unless the new term lacks them.
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  if (!snapshot || snapshot->point.next_slot.term >= heartbeat.term ||
+      snapshot->point.position >= heartbeat.stored_position) {
+    replica_.engine.note_stored_position(heartbeat.stored_position);
+  }
   log_.note_stored_slot({heartbeat.term, heartbeat.stored_sequence});
 }
 

@@ -111,7 +111,11 @@ Status Engine::apply_segment(const Segment& segment) {
       return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
                         header.get_gap_start(), current_->point.position);
     }
-    if (order == Order::kApplied) break;
+    if (order == Order::kApplied) {
+      // After an accepted loss of log nodes, the store has other records under a sequence that this node has applied.
+      if (segment.get_end_position() > current_->point.position) return {};
+      break;
+    }
 
     // The application ends within this call, so it need not own the segment.
     if (!application_)

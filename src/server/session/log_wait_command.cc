@@ -26,9 +26,11 @@ Result<LogWaitRequest> parse_log_wait_command(Arguments arguments) {
 Task<Result<Position>> wait_for_stored_position(const Engine& engine, LogWaitRequest request) {
   const TimePoint deadline = get_current_time() + request.timeout;
   for (Position position = 0;; co_await sleep_until(std::min(deadline, get_current_time() + kPollInterval))) {
+    // Read first, because a restart from a checkpoint can replace a snapshot that has lost writes.
+    const Position stored_position = engine.get_stored_position();
     if (const std::shared_ptr<const Snapshot> snapshot = engine.get_snapshot()) {
       // Only a snapshot that has passed the position knows whether it is skipped.
-      position = std::min(engine.get_stored_position(), snapshot->point.position);
+      position = std::min(stored_position, snapshot->point.position);
       if (position >= request.position && snapshot->position_gaps->find_gap(request.position) != nullptr) {
         co_return make_error(ErrorCode::kNotFound, "this database lacks the write at position {}", request.position);
       }
