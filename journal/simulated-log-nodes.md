@@ -75,7 +75,16 @@ The opposite case needed the applied log: an abort that only the log nodes had f
 
 Random faults rarely met an unfinished compaction: in 800 seeds, three takeovers did, and no full store. With faults that follow a merge step, about 25 takeovers and 11 full stores do. No seed failed.
 
-## An open seed
+## Fresh reads refused in an outage
 
 On commit ff92c10f, seed 28460 of the scenario `log-nodes` failed the check of fresh reads during an outage of the store, as the only one of the seeds 0 to 29,999. Its follower had loaded
-three checkpoints in 0.2 s, 1.3 s before the outage. It then refused a first read with `STALE`. Why it had not caught up is unknown. Later commits schedule the seed differently, and it passes there.
+three checkpoints in 0.2 s, 1.3 s before the outage. It then refused a first read with `STALE`. A later build of that commit passes the seed, so its cause is inferred from the following runs.
+
+The first guess was a catch-up from the store that blocks the stream. It was wrong: `OutageDuringCatchUpTest` starts an outage at 42 points of such a catch-up, and the primary always supplies the rest.
+With the outage in every seed, 6,000 seeds passed. That outage began a second after the last write. When it began 10 ms to 1 s after a write, 32 of 1,000 seeds failed.
+
+In all 32, a follower had paused the log because its overlay exceeded twice the limit, and the outage kept it from adopting the checkpoint that it already knew. That also explains the repeated loads. Their limits were
+5 to 282 KB, and the fixed size of a few memtables exceeds those. With a real limit, the follower must be a whole overlay behind.
+
+The pause is the only bound on that follower's memory, and any other bound has the same edge, so it stays, and the manual states it. The check now starts the outage at such a random time, and exempts exactly a
+follower that lacks the newest checkpoint and has that overlay. With the outage in every seed, 5,000 seeds pass.

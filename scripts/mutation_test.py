@@ -45,6 +45,9 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "position-gap": [Edit("storage/format/root.cc", "|| term == 1) return 0;", "|| term > 0) return 0;")],
+    "string-read-proofs": [Edit("server/session/string_reads.cc", ".is_latest = true, .has_barrier = true, ", "")],
+    "later-clock": [Edit("cluster/primary/log_clock.cc", "std::max(wall_ms, store->max_ms)}", "store->max_ms}")],
+    "earlier-clock": [Edit("cluster/primary/log_clock.cc", "{std::min(wall_ms, store->min_ms),", "{store->min_ms,")],
     "diverged-token": [Edit("engine/reads/read_session.cc", "return Refusal::kDiverged;", "return std::nullopt;")],
     "stored-position-gaps": [Edit("storage/format/catalog.cc", "position_gaps.add_gap(gap)", "std::ignore = gap")],
     "deletion-after-fatal-error": [

@@ -1,5 +1,7 @@
 #include "simulation/simulation.h"
 
+#include <absl/functional/function_ref.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -12,6 +14,7 @@ namespace fstore::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = FSTORE_IS_SANITIZED ? 30 : 800;
+constexpr uint64_t kMaxSeedFactor = 5;
 constexpr uint64_t kReplayedSeedCount = FSTORE_IS_SANITIZED ? 3 : 30;
 
 constexpr std::array kExpectedBranches = {
@@ -122,77 +125,63 @@ constexpr std::array kExpectedBranches = {
     "writes refused because the store is full during a compaction",
 };
 
-TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {
-  std::set<std::string> reached_branches;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+// Any change of the code gives the seeds other executions, so a fixed set of seeds can miss a branch by chance. Further
+// seeds therefore run while one is missing. `get_seed` takes consecutive indexes.
+void check_seeds(absl::FunctionRef<SimulationResult(uint64_t, spdlog::level::level_enum)> run_seed,
+                 absl::FunctionRef<uint64_t(uint64_t)> get_seed, uint64_t seed_count, uint64_t replayed_count,
+                 std::set<std::string> missing_branches) {
+  if (FSTORE_IS_SANITIZED) missing_branches.clear();  // Too few seeds for the rarest branches.
+  for (uint64_t index = 0; index < (missing_branches.empty() ? 1 : kMaxSeedFactor) * seed_count; ++index) {
+    const uint64_t seed = get_seed(index);
     std::cout << "seed " << seed << ' ' << std::flush;  // Identifies the seed after a crash.
-    const SimulationResult result = run_simulation(seed);
+    const SimulationResult result = run_seed(seed, spdlog::level::off);
     if (const std::optional<Violation>& violation = result.violation) {
       FAIL() << violation->check << ": " << violation->message << "\nReplay: fstore_simulator " << seed
              << " --log-level debug";
     }
-    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
+    for (const auto& [branch, count] : result.branch_counts) missing_branches.erase(branch);
+    if (index >= replayed_count) continue;
+    EXPECT_EQ(run_seed(seed, spdlog::level::off).digest, result.digest) << "seed " << seed;
   }
-  if (FSTORE_IS_SANITIZED) return;  // Too few seeds for the rarest branches.
-  for (const char* branch : kExpectedBranches) EXPECT_TRUE(reached_branches.contains(branch)) << branch;
+  EXPECT_THAT(missing_branches, testing::IsEmpty());
+}
+
+// The even blocks of seeds have no routers, and the odd ones have.
+uint64_t get_direct_seed(uint64_t index) { return index + index / kSeedBlockSize * kSeedBlockSize; }
+uint64_t get_routed_seed(uint64_t index) { return get_direct_seed(index) + kSeedBlockSize; }
+
+TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {
+  check_seeds(run_simulation, get_direct_seed, kSeedCount, 0, {kExpectedBranches.begin(), kExpectedBranches.end()});
 }
 
 TEST(SimulationTest, SeedsWithRoutersPassAndReachTheirRareBranches) {
-  std::set<std::string> reached_branches;
-  for (uint64_t seed = kSeedBlockSize; seed < kSeedBlockSize + kSeedCount / 5; ++seed) {
-    std::cout << "seed " << seed << ' ' << std::flush;
-    const SimulationResult result = run_simulation(seed);
-    ASSERT_FALSE(result.violation) << result.violation->check << ": " << result.violation->message;
-    if (seed < kSeedBlockSize + 3) {
-      EXPECT_EQ(run_simulation(seed).digest, result.digest);
-    }
-    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
-  }
-  if (FSTORE_IS_SANITIZED) return;
+  std::set<std::string> branches;
   for (const std::string branch :
        {"answered a write with INDETERMINATE", "ejected a node", "hedged a read", "lost a snapshot",
         "reached another process than it had verified", "refused an unverified seed", "repeated a read after a failure",
         "repeated a read that became stale", "repeated a read that went backward", "repeated a refused read",
         "repeated a refused write"}) {
-    EXPECT_TRUE(reached_branches.contains("router " + branch)) << branch;
+    branches.insert("router " + branch);
   }
+  check_seeds(run_simulation, get_routed_seed, kSeedCount / 5, 3, branches);
 }
 
 TEST(SimulationTest, SeedsWithLogNodesPassAndReachTheirRareBranches) {
-  std::set<std::string> reached_branches;
-  for (uint64_t index = 0; index < kSeedCount / 4; ++index) {
-    const uint64_t seed = index % 4 == 3 ? kSeedBlockSize + index : index;
-    std::cout << "seed " << seed << ' ' << std::flush;
-    const SimulationResult result = run_log_node_simulation(seed);
-    ASSERT_FALSE(result.violation) << result.violation->check << ": " << result.violation->message;
-    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
-    if (index >= 4) continue;
-    EXPECT_EQ(run_log_node_simulation(seed).digest, result.digest);
-  }
-  for (const char* branch :
-       {"batch committed on log nodes", "commits and fresh reads during an outage of the store", "generation closed",
-        "generation of two members opened", "generation replaced without a pause", "log disk damaged",
-        "log node exits after a failed write", "log node trimmed", "store commit after the loss of two log nodes",
-        "switch repeated after another update of the root", "tail of a generation stored",
-        "takeover while a log node hangs", "feed waits for the batches of log nodes to reach the store"}) {
-    EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
-  }
+  const auto get_seed = [](uint64_t index) { return index % 4 == 3 ? get_routed_seed(index) : get_direct_seed(index); };
+  check_seeds(
+      run_log_node_simulation, get_seed, kSeedCount / 4, 4,
+      {"batch committed on log nodes", "commits and fresh reads during an outage of the store", "generation closed",
+       "generation of two members opened", "generation replaced without a pause", "log disk damaged",
+       "log node exits after a failed write", "log node trimmed", "store commit after the loss of two log nodes",
+       "switch repeated after another update of the root", "tail of a generation stored",
+       "takeover while a log node hangs", "feed waits for the batches of log nodes to reach the store"});
 }
 
 TEST(SimulationTest, SeedsWithDamagePassAndReachTheirRareBranches) {
-  std::set<std::string> reached_branches;
-  for (uint64_t seed = 0; seed < kSeedCount / 3; ++seed) {
-    const SimulationResult result = run_damage_simulation(seed);
-    ASSERT_FALSE(result.violation) << "seed " << seed << ": " << result.violation->message;
-    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
-    if (seed >= 10) continue;
-    EXPECT_EQ(run_damage_simulation(seed).digest, result.digest) << "seed " << seed;
-  }
-  for (const char* branch : {"lost segment restored from a node", "repair discards writes", "repair keeps all writes",
-                             "token of a lost write refused", "generation recovered with an accepted loss",
-                             "members have trimmed beyond the root"}) {
-    EXPECT_TRUE(FSTORE_IS_SANITIZED || reached_branches.contains(branch)) << branch;
-  }
+  check_seeds(run_damage_simulation, std::identity(), kSeedCount / 3, 10,
+              {"lost segment restored from a node", "repair discards writes", "repair keeps all writes",
+               "token of a lost write refused", "generation recovered with an accepted loss",
+               "members have trimmed beyond the root"});
 }
 
 TEST(SimulationTest, SeedReplaysExactly) {

@@ -16,6 +16,13 @@ Status add_context(const Status& status, std::string_view situation) {
   return status ? status : make_error(status.error().code, "{}: {}", situation, status.error().message);
 }
 
+// Such a follower applies no log until it has adopted the checkpoint, which needs the store.
+bool has_full_overlay(SimulatedNode& node, const Root& root) {
+  const std::shared_ptr<const Snapshot> snapshot = node.get_node().get_engine().get_snapshot();
+  return !node.is_primary() && snapshot->checkpoint.id < root.checkpoint.id &&
+         snapshot->get_overlay_bytes() > 2 * node.get_options().primary.overlay_limit_bytes;
+}
+
 }  // namespace
 
 Status LogNodeCheck::check_members() const {
@@ -104,10 +111,15 @@ Task<Status> LogNodeCheck::lose_quorum() {
 }
 
 Task<Status> LogNodeCheck::cut_off_store() {
+  // The outage can then begin at any step of a checkpoint or of its adoption.
+  FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_commit("without faults"));
+  co_await sleep_for(random_.draw_duration(10ms, 1s));
+  spdlog::info("fault: the store is down");
   faults_.get_store_faults().add_window({.end_time = kNoDeadline});
   for (int count = 0; count < 3; ++count) {
     co_await sleep_for(random_.draw_duration(10ms, 5s));
-    FSTORE_CO_RETURN_IF_ERROR(co_await check_requests_succeed("during an outage of the store"));
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await check_requests_succeed("during an outage of the store", /*allows_full_overlay=*/true));
   }
   record_rare_branch("commits and fresh reads during an outage of the store");
   faults_.get_store_faults().clear_windows();
@@ -157,14 +169,16 @@ Task<> LogNodeCheck::start_unconfirmed_switch(size_t primary_index) {
   while (store_.get_root().generation == generation && get_current_time() < deadline) co_await sleep_for(kPollInterval);
 }
 
-Task<Status> LogNodeCheck::check_requests_succeed(std::string_view situation) {
+Task<Status> LogNodeCheck::check_requests_succeed(std::string_view situation, bool allows_full_overlay) {
   FSTORE_CO_RETURN_IF_ERROR(add_context(co_await workload_.commit_write(get_current_time()), situation));
   for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
     SimulatedNode& node = cluster_.get_node(index);
     if (!node.is_running() || node.get_options().role == StartupRole::kCacheOnly) continue;
     ConnectionHistory& connection = workload_.open_connection(index);
     connection.send_request({.type = Request::Type::kList, .limit = 1000, .is_latest = true});
-    FSTORE_CO_RETURN_IF_ERROR(add_context(co_await connection.wait_for_success(get_current_time()), situation));
+    const Status status = co_await connection.wait_for_success(get_current_time());
+    if (!status && allows_full_overlay && has_full_overlay(node, store_.get_root())) continue;
+    FSTORE_CO_RETURN_IF_ERROR(add_context(status, situation));
   }
   co_return Status();
 }

@@ -25,7 +25,7 @@ class LogNodeCheck {
   // Returns once the root names a generation on other log nodes, while the primary still waits for that reply.
   Task<> start_unconfirmed_switch(size_t primary_index);
   // Fails unless one write, and then a LATEST read on each node, succeed at the first attempt.
-  Task<Status> check_requests_succeed(std::string_view situation);
+  Task<Status> check_requests_succeed(std::string_view situation, bool allows_full_overlay = false);
   Task<Status> wait_for_commit(std::string_view situation);
   [[nodiscard]] std::vector<SimulatedLogNode*> list_members() const;
 
