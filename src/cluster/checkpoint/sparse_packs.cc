@@ -42,8 +42,16 @@ Task<Status> list_pages(const CheckpointContext& context, BackgroundReader& read
   co_return Status();
 }
 
+// A worker shares it, because its computation outlasts a cancelled read.
+struct BatchState {
+  size_t remaining_bytes;
+  SparsePack pack;  // The current one.
+  SparsePacks output;
+};
+
 // Adds the pages from `pack.end_offset` on to `output`, and subtracts their cost from `remaining_bytes`.
-void take_pages(SparsePack& pack, const CatalogTables& tables, size_t& remaining_bytes, SparsePacks& output) {
+void take_pages(BatchState& state, const CatalogTables& tables) {
+  auto& [remaining_bytes, pack, output] = state;
   std::map<TableId, RelocatedPages> taken_pages;
   std::string buffer;
   uint32_t end_offset = pack.usage.total_bytes;
@@ -91,24 +99,31 @@ Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, Background
     objects.push_back(pack.body ? make_ready_future<Result<StoredObject>>(StoredObject{.body = pack.body})
                                 : context.store.get_object({get_pack_key(pack.usage.pack)}));
   }
-  SparsePacks batch;
-  size_t remaining_bytes = max_plain_bytes;
+  const auto state = std::make_shared<BatchState>(max_plain_bytes);
+  WorkerPool workers(context.workers.flush);
   for (size_t index = 0; index < packs.size(); ++index) {
-    SparsePack& pack = packs[index];
+    SparsePack& pack = state->pack = std::move(packs[index]);
     const Result<StoredObject> object = co_await objects[index];
     Status status = object.map([&](const StoredObject& stored) { pack.body = stored.body; });
     if (status && !pack.pages) status = co_await list_pages(context, reader, tables, pack);
-    if (status && remaining_bytes > 0) take_pages(pack, tables, remaining_bytes, batch);
+    if (status && state->remaining_bytes > 0) {
+      // Verifying the pages would take a quarter of the time of a busy checkpoint's thread.
+      Future<bool> taken = workers.submit_computation([state, tables] {
+        take_pages(*state, tables);
+        return true;
+      });
+      co_await taken;
+    }
     if (!status) {
       context.errors.report_error("reading " + get_pack_key(pack.usage.pack), status.error());
       unreadable_packs.insert(pack.usage.pack);
     } else if (!pack.is_complete()) {
       record_rare_branch("sparse pack left for the next batch");
-      batch.remainder.push_back(std::move(pack));
+      state->output.remainder.push_back(std::move(pack));
     }
     co_await yield_to_executor();  // The checkpoint that is being built shares the executor.
   }
-  co_return batch;
+  co_return std::move(state->output);
 }
 
 }  // namespace fstore
