@@ -56,7 +56,7 @@ So the leaves of runs earn their memory: a scan needs one of a few, against two 
 
 ## Costs and limits
 
-- The adoption holds up to 64 MiB of packs for about half a second, which the memory cache lends. Pages beyond that are rebuilt.
+- The adoption holds up to 128 MiB of packs for about half a second, which the memory cache lends. Most of them were in memory at one time before too, while they waited for the disk. Pages beyond that are rebuilt.
 - A node that owns all packs waits up to 250 ms for them, and paces the rest of the phase over less time. On profile `s3` it waited 57 ms at a quarter of the peak's scale. Pages of later packs are rebuilt.
 - A node that shares the packs with its peers does not wait, and copies only from those that it happens to have.
 

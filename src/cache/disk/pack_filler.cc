@@ -295,7 +295,7 @@ Task<Status> PackFiller::copy_pack(PackFetch fetch, PackFile::Allocation allocat
   if (const auto entry = retries_.find(fetch.pack); entry != retries_.end()) entry->second.awaits_store = false;
   const PackState state = index_.find_pack(fetch.pack).value_or(PackState());
   if (const auto packs = collected_packs_.lock(); packs && state.use == Use::kNew) {
-    packs->add_pack(fetch.pack, *bytes, options_.buffer_bytes / 2);
+    packs->add_pack(fetch.pack, *bytes, options_.buffer_bytes);
   }
   index_.set_buffer(fetch.pack, *bytes);
   changed_.notify_all();

@@ -39,7 +39,7 @@ class PackFiller {
   // Completes when the new packs are in memory or on the disk, or the disk cannot take them in time. Fails if the store
   // does not deliver one.
   Task<Status> wait_for_new_packs();
-  // Adds the new packs that arrive from now on to `packs`, up to half of FillOptions::buffer_bytes.
+  // Adds the new packs that arrive from now on to `packs`, up to FillOptions::buffer_bytes.
   void collect_new_packs(std::weak_ptr<NewPacks> packs) { collected_packs_ = std::move(packs); }
   // See DiskState::kRefusing.
   [[nodiscard]] bool is_refusing() const;
