@@ -86,15 +86,11 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
       continue;
     }
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
-    if (!new_page_fetcher_.has_packs(table.updated)) {
-      if (std::ranges::any_of(table.updated, is_missing)) {
-        rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
-                      collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
-      }
-    } else if (!is_merge) {
-      for (const PageReference& page : table.updated) {
-        if (is_missing(page)) new_page_fetcher_.copy_page(page, Admission::kEncoded);
-      }
+    if (new_page_fetcher_.has_packs(table.updated)) {
+      if (!is_merge) copy_run(table.updated);
+    } else if (std::ranges::any_of(table.updated, is_missing)) {
+      rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
+                    collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
     }
     size_t missing_bytes = 0;
     for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
@@ -105,12 +101,22 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
       free_bytes_ -= std::min(free_bytes_, missing_bytes);
       std::ranges::copy_if(table.updated, std::back_inserter(remaining_pages_), is_missing);
     }
-    if (table.relocated.empty()) continue;
-    for (const PageReference& page : table.relocated) new_pages_.insert(page.key);
-    const auto is_local = [&](const PageKey& key) { return cache_.contains_page(key); };
-    if (free_bytes_ > 0 || std::ranges::any_of(table.obsolete, is_local)) {
-      std::ranges::copy_if(table.relocated, std::back_inserter(remaining_pages_), is_missing);
-    }
+    if (!table.relocated.empty()) add_relocated_pages(table);
+  }
+}
+
+void CheckpointWarmer::copy_run(std::span<const PageReference> pages) {
+  for (const PageReference& page : pages) {
+    if (!cache_.contains_page(page.key)) new_page_fetcher_.copy_page(page, Admission::kEncoded);
+  }
+}
+
+void CheckpointWarmer::add_relocated_pages(const TablePages& pages) {
+  const auto is_local = [&](const PageKey& key) { return cache_.contains_page(key); };
+  const bool needs_pages = free_bytes_ > 0 || std::ranges::any_of(pages.obsolete, is_local);
+  for (const PageReference& page : pages.relocated) {
+    new_pages_.insert(page.key);
+    if (needs_pages && !is_local(page.key)) remaining_pages_.push_back(page);
   }
 }
 

@@ -39,6 +39,8 @@ class CheckpointWarmer {
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
+  void copy_run(std::span<const PageReference> pages);
+  void add_relocated_pages(const TablePages& pages);
   void add_merge_step(const TableDescriptor& old_table, const TablePages& pages);
   void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
                      bool is_merge);
