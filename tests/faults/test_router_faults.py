@@ -145,7 +145,6 @@ def test_write_on_a_slow_link_is_refused_at_the_deadline_of_a_failover(cluster):
     assert client.read_latest("ROW.GET", "t", 0) is None
 
 
-@pytest.mark.xfail(reason="the router keeps requiring the lost position that it has delivered", strict=True)
 def test_reads_resume_after_the_loss_of_a_delivered_position_was_accepted(cluster):
     cluster.uses_log_nodes = True
     primary = cluster.start_primary(use_proxies=True)

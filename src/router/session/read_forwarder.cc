@@ -83,7 +83,7 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
       session_.pipeline.hold_reply(*request, kExpiredReply);
     } else if (context_.is_stopping) {
       session_.pipeline.hold_reply(*request, kStoppingReply);
-    } else if (request->has_diverged && !update_tenant_position(*request)) {
+    } else if (request->has_diverged && !replace_lost_position(*request)) {
       if (ReadWaits::has_wait_expired(*request, context_.get_time())) {
         session_.pipeline.hold_reply(*request, "-BEHIND no node has the position that the router has delivered\r\n");
       }
@@ -117,6 +117,16 @@ bool ReadForwarder::update_tenant_position(RoutedRequest& request) const {
                                                                         : positions.get_position(request.tenants);
   request.has_diverged = false;
   return true;
+}
+
+// An accepted loss of log nodes keeps the chain of trust, so TrustRegistry does not replace the position. A node has it
+// in a position gap, and the present history continues above that.
+bool ReadForwarder::replace_lost_position(RoutedRequest& request) const {
+  if (update_tenant_position(request)) return true;
+  const Position position = context_.directory.get_highest_position();
+  if (position <= request.tenant_position) return false;
+  context_.delivered_positions.replace_positions(position, /*is_rollback=*/false);
+  return update_tenant_position(request);
 }
 
 // The attempts of a stream are in the session's order, so the next reply never waits behind a later one.

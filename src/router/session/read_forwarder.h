@@ -70,6 +70,8 @@ class ReadForwarder final : private Upstream::Owner {
 
   // Returns false if the `tenant_position` of `request` is set and still valid.
   bool update_tenant_position(RoutedRequest& request) const;
+  // For a request that `has_diverged`. Returns false if no node has reported a higher position yet.
+  bool replace_lost_position(RoutedRequest& request) const;
   void send_request(RoutedRequest& request, Backend& node);
   void add_attempt(RoutedRequest& request, Upstream& upstream);
   // Returns true if the client does not get the error `reply`, because another attempt may succeed.
