@@ -71,6 +71,9 @@ A model that had not written the copier read it, and aimed one fault at a time.
 
 - **A rollback of the source to after the standby's checkpoint went unnoticed.** Only the checkpoint was compared, so the copier replaced acknowledged writes in the standby's log by the
   new history. The copier now reads the end of the standby's log at its start. It refuses a later term that begins before that end, and a position gap that contains it.
+- **A late root update of the copier could lose every write since a switch.** MinIO can ignore the condition of such a PUT, and nodes then restore the backup of the root. They skipped that check for any
+  duplicate, so with no primary running, the next one took the standby over again. If the new log had been collected it started without its writes, and otherwise not at all. A backup in a standby's
+  prefix now proves a switch: nodes restore it, and a copier refuses the prefix.
 - **A token of a term that the standby had not seen got `BEHIND`** until the first write. Such a term starts at the Unix time in microseconds, far above the standby's gap of 2^44 to 2^45.
   The gap now starts from the clock too. An empty segment with a term gap would also do, but costs the takeover a further PUT.
 - **The log waited for all packs of an import,** because their sizes came only with the commit. The copier now lists the packs of each open import, and finds a pack's directory from its end.

@@ -189,6 +189,29 @@ def test_late_requests_of_the_copier_do_not_change_a_promoted_standby(cluster, s
     run_successfully(standby, "inspect", verify=True)
 
 
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_root_of_the_copier_that_the_store_applies_after_a_switch_loses_no_write(cluster, standby, is_collected):
+    """MinIO can ignore the condition of a late PUT."""
+    writer = cluster.start_primary().connect()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(write_tables(writer, TABLES), "checkpoint_position")
+    copier.process.kill()
+    late_root = standby.store.get_object("root")
+    successor = standby.start_primary(**SHORT_RETENTION if is_collected else {})
+    token = successor.connect().write("ROW.PUT", "t", "key", "own")
+    wait_until(lambda: any(key.endswith(".root") for key in standby.store.list_objects("history/")), "it has a backup")
+    if is_collected:
+        wait_until(lambda: all(size < 20 for size in standby.store.list_objects("log/").values()), "only seals remain")
+    successor.kill()
+    standby.store.put_object("root", late_root)
+
+    copier.process.restart()
+    assert copier.process.wait_for_exit() == 1
+    assert "has had a primary" in copier.process.read_log()
+    assert read_row(standby.start_primary().connect(), "key", token) == b"own"
+    run_successfully(standby, "inspect", verify=True)
+
+
 def test_killed_copier_holds_nothing_and_resumes_after_the_log_is_collected(cluster, standby):
     primary = cluster.start_primary(create_history="0", **FAST_COLLECTION)
     writer = primary.connect()

@@ -66,6 +66,7 @@ class StandbyCopier {
   }
 
   Task<Status> ship_checkpoint(const PinnedDatabase* pinned) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await standby_.check_root_backups());
     const Result<Root> newest = co_await standby_.read_source_root();
     FSTORE_CO_RETURN_IF_ERROR(newest);
     const Root root = pinned != nullptr ? pinned->get_root() : *newest;

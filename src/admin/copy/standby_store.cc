@@ -6,6 +6,7 @@
 #include "storage/format/copy_claim.h"
 #include "storage/format/standby.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -56,6 +57,7 @@ Task<Status> StandbyStore::open(Root source_root) {
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_request([&] { return claim_prefix(source_root); }));
   store_.bind_database(source_root.database_id, source_root.key_namespace);
   errors_.set_key_namespace(source_root.key_namespace);
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_root_backups());
   co_return (co_await read_source_root()).map([](const Root& /*root*/) {});
 }
 
@@ -93,6 +95,18 @@ Task<Status> StandbyStore::claim_prefix(Root source_root) {
   }
   root_ = std::move(*root);
   co_return Status();
+}
+
+Task<Status> StandbyStore::check_root_backups() {
+  if (!root_) co_return Status();
+  const Root root = *root_;
+  const Result<RootBackups> backups = co_await retry_request([&] { return find_root_backups(store_, root); });
+  FSTORE_CO_RETURN_IF_ERROR(backups);
+  if (!backups->newer_root) co_return Status();
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "--to has had a primary, {}, although its root is that of a standby; a node that starts there "
+                       "restores the root",
+                       backups->newer_root->primary_address);
 }
 
 Task<Result<Root>> StandbyStore::read_source_root() {

@@ -31,6 +31,8 @@ class StandbyStore {
   // Absent until the first checkpoint has been published.
   [[nodiscard]] const std::optional<Root>& get_root() const { return root_; }
 
+  // Fails with kInvalidArgument if the store has applied a root of a copier over that of a primary.
+  Task<Status> check_root_backups();
   // Fails with kInvalidArgument if the source's root does not descend from the standby's.
   Task<Result<Root>> read_source_root();
   // Finds the end of the standby's log, which the two checks below compare with.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/format/object_keys.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -41,6 +42,8 @@ Term get_checkpoint_term(const Root& root) { return root.checkpoint_terms.empty(
 // A descendant of `backup` has a higher version, so a claim with the same version has replaced it unconditionally.
 bool is_backup_newer(const Root& backup, const Root& root) {
   if (backup.database_id != root.database_id) return false;
+  // Only a primary that has taken a standby over writes backups there.
+  if (is_standby(backup) != is_standby(root)) return is_standby(root);
   if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
@@ -59,8 +62,9 @@ Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root) {
   RootBackupName name;
   for (const ObjectSummary& object : *objects) name = std::max(name, parse_root_backup_key(object.key).value_or(name));
   if (name == RootBackupName()) co_return RootBackups();
-  if (name <= get_last_name(root, get_checkpoint_term(root)) || name == get_last_name(root, root.term))
-    co_return backups;
+  const bool is_ancestor =
+      name <= get_last_name(root, get_checkpoint_term(root)) || name == get_last_name(root, root.term);
+  if (is_ancestor && !is_standby(root)) co_return backups;
 
   Result<Root> backup = co_await read_object<Root>(store, {get_root_backup_key(name), {}, Priority::kControl});
   if (!backup && is_backup_name_newer(name, root)) {

@@ -9,6 +9,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
@@ -198,6 +199,12 @@ Task<Result<Root>> write_catalog_with_id(ObjectStore& store, Root root, uint64_t
 }  // namespace
 
 Task<Result<uint64_t>> check_root(ObjectStore& store, Root root, RootCheckOptions options) {
+  // The store may have applied an update of the copier after a primary had taken the standby over.
+  if (is_standby(root)) {
+    const Result<RootBackups> backups = co_await find_root_backups(store, root);
+    FSTORE_CO_RETURN_IF_ERROR(backups);
+    if (backups->newer_root) FSTORE_CO_RETURN_IF_ERROR(co_await restore_backup(store, options.roots, *backups));
+  }
   // A duplicate may have received later objects of its original without the log.
   if (root.is_duplicate_at(store.get_location())) co_return root.checkpoint.id;
   TaskGroup tasks;
