@@ -81,7 +81,8 @@ A model that had not written the copier read it, and aimed one fault at a time.
 - Followers tried to reach the address `''`, and reported `stale` and `primary_unreachable`. Two example alerts fired all the time, and none covered the lag.
 
 These found nothing, on the page store and on MinIO: a copier killed or delayed at each request of a resynchronization, followed by a switch, a failover and imports; a candidate killed before its seal,
-its second root and its gap; deadlines and a feed consumer across a switch; the tools that change a root, run on the standby. Eight runs of 25 s had random kills and pauses of one or two copiers, failovers,
+its second root and its gap; deadlines and a feed consumer across a switch; the tools, run on the standby. On the page store only: a seal that a late segment has overwritten; repairs
+of the source and an accepted loss of its log nodes; six switches in a row. Eight runs of 25 s had random kills and pauses of one or two copiers, failovers,
 imports, restores and purges, half of them with log nodes. Each scan of the standby's follower, about 1,200 in a run, equaled the source's state at its position.
 
 ## A larger database

@@ -121,7 +121,8 @@ Task<Result<Root>> StandbyStore::read_source_root() {
   if (!known) co_return root;
   if (!is_standby_of(*known, *root)) {
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "--to holds a standby of another database, {:016x}; choose an empty prefix",
+                         "--to holds a standby of another database, {:016x}, or of this one before a repair that lost "
+                         "writes; start a primary on the standby, or choose an empty prefix",
                          known->get_public_id(known->location));
   }
   const uint64_t id = known->checkpoint.id;
