@@ -330,8 +330,9 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
   admission_.record_read(request, get_login().get_permissions(), work_bytes, reply_bytes, turn);
 
   const bool is_refused = reader.take_refusal();
-  if (reader.get_session().take_served_read() && !is_refused && !request.get_table().empty()) {
-    worker_.tenant_counter.count_read(worker_.tenants.get_tenant_name(request.get_table()), reply_bytes);
+  if (reader.get_session().take_served_read() && !is_refused) {
+    const std::string_view table = request.read.get_table();
+    if (!table.empty()) worker_.tenant_counter.count_read(worker_.tenants.get_tenant_name(table), reply_bytes);
   }
   if (worker_.usage.should_sample(work_bytes)) [[unlikely]] {
     sample_usage(worker_, {request, read, reply_bytes, is_refused}, get_login().get_permissions(), work_bytes);

@@ -1,5 +1,9 @@
 #include "server/session/session_reader.h"
 
+#include <fmt/compile.h>
+
+#include <array>
+
 #include "server/session/read_limits.h"
 #include "server/session/string_replies.h"
 
@@ -14,13 +18,29 @@ constexpr size_t kMaxUnreservedResultBytes = 256 * kKiB;
 // Roughly what write_reply_prefix() writes.
 constexpr size_t kReplyPrefixBytes = 24;
 
+// The start of a read's reply in both protocols. Consecutive replies of a thread mostly have the same one.
+std::string_view format_read_header(Position position, uint64_t checkpoint_id) {
+  struct Header {
+    Position position;
+    uint64_t checkpoint_id;
+    size_t byte_count;  // 0 before the first call.
+    std::array<char, 56> bytes;
+  };
+  thread_local Header header{};
+  if (header.position != position || header.checkpoint_id != checkpoint_id || header.byte_count == 0) {
+    const char* end = fmt::format_to(header.bytes.data(), FMT_COMPILE("*3\r\n:{}\r\n:{}\r\n"), position, checkpoint_id);
+    header.position = position;
+    header.checkpoint_id = checkpoint_id;
+    header.byte_count = static_cast<size_t>(end - header.bytes.data());
+  }
+  return {header.bytes.data(), header.byte_count};
+}
+
 // Everything before the result.
-void write_reply_prefix(const Request& request, Position position, uint64_t checkpoint_id, ReplyWriter writer) {
-  if (request.call_database) write_call_header(position, request.read.table, writer);
-  if (request.is_string_command()) return;
-  writer.write_array_header(3);
-  writer.write_integer(position);
-  writer.write_integer(checkpoint_id);
+void write_reply_prefix(const Request& request, Position position, uint64_t checkpoint_id, Protocol protocol,
+                        std::string& output) {
+  if (request.call_database) write_call_header(position, request.read.table, {output, protocol});
+  if (!request.is_string_command()) output.append(format_read_header(position, checkpoint_id));
 }
 
 // The part of the result before its elements. `number` is ReadOutcome::number.
@@ -44,7 +64,7 @@ bool SessionReader::try_read(const Request& request, FirstLookup& lookup, TimePo
     return false;
   }
   ReplyWriter writer(replies_.get_tail(), protocol_);
-  write_reply_prefix(request, snapshot->point.position, snapshot->checkpoint.id, writer);
+  write_reply_prefix(request, snapshot->point.position, snapshot->checkpoint.id, protocol_, replies_.get_tail());
   writer.write_element(lookup.row->value);
   return true;
 }
@@ -53,7 +73,7 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
   std::string& output = replies_.get_tail();
   ReplyWriter writer(output, protocol_);
   const size_t reply_offset = output.size();
-  write_reply_prefix(request, snapshot.point.position, snapshot.checkpoint.id, writer);
+  write_reply_prefix(request, snapshot.point.position, snapshot.checkpoint.id, protocol_, output);
   const size_t result_offset = output.size();
   FirstSlice& slice = worker_.first_slice;
   slice.loader.forget_missing_pages();
@@ -129,7 +149,7 @@ void SessionReader::append_reply(const Request& request, const ReadOutcome& outc
     return writer.write_error("ERR reply exceeds the limit of 64 MiB; request fewer rows");
   if (outcome.kind == Kind::kNoTable)
     return writer.write_error(format_missing_table_error(outcome.position, outcome.detail));
-  write_reply_prefix(request, outcome.position, outcome.checkpoint_id, writer);
+  write_reply_prefix(request, outcome.position, outcome.checkpoint_id, protocol_, replies_.get_tail());
   write_result_header(request, outcome.element_count, outcome.number, writer);
   replies_.append_buffer(read.elements.get_buffer());
   read.pending.transfer_memory(replies_.get_memory());
