@@ -74,3 +74,21 @@ pipelines, which get backpressure instead. That was not traced, and is not fixed
 
 They are still delayed instead of refused. Once TCP slows a sender down, its bursts arrive like one pipeline on a slow link, which must not be refused; `test_read_overload.py` has both, with
 the same 80 KiB per burst. No rule on the arrivals can separate them, so none was built. A deadline that the client sends with each read could.
+
+Both limits of the open-loop test are of this kind: for each, a client that must be refused and one that must not send the same bytes at the same times, until after the moment of the decision. A window that fills
+slowly differs from no window only once it is full. So any rule of the node gets one of the two wrong, and they stay known issues.
+
+## Refusing sooner
+
+A node refuses nothing in the first 2 s of an overload. A shorter interval was tried in the simulated store of `session_overload_test`, which serves about 770 reads/s. The flood offers 3,000 reads/s. In the slowdown,
+500 reads/s meet a store that is five times slower for one second.
+
+| `kOverloadInterval` | The flood's first refusal; its slowest reply, ms | Slowest refusal in a later half second, ms | Reads refused in the slowdown; its slowest reply, ms |
+| --- | --- | --- | --- |
+| 1 s (kept) | After 2 to 2.5 s; 1,567 | 78 to 149 | 0; 752 |
+| 250 ms | After 0.5 to 1 s; 487 | 81 to 129 | 353; 682 |
+| 50 ms | Within 0.5 s; 209 | 76 to 209 | 0, probably because turns 20 ms apart then count as stalls; 752 |
+
+So 250 ms cuts a flood's first delay to a third, but fails an eighth of the reads around a slowdown from which the node recovers by itself, and those gain 70 ms. The backlog of a flood grows faster than
+the earlier arrival rate, and that of a slowdown cannot, so a second rule could separate these two. It was not built, because a load step onto a new hot set is a flood by that rule. That step has to fail no read, and its
+backlog drains as the cache fills. Which of the two a node faces shows only later.
