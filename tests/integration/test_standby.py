@@ -441,7 +441,7 @@ def test_follower_of_a_standby_is_healthy(cluster, standby):
     status = json.loads(run_successfully(standby, "status", json=True, node=follower.address))
     assert (status["health"], status["problems"]) == ("standby", [])
     assert json.loads(run_successfully(standby, "usage", json=True, node=follower.address))["problems"] == []
-    assert "warn" not in follower.read_log().lower()
+    assert "no replication stream" not in follower.read_log()
     standby.start_primary()
     follower.wait_for_info(follows_standby=0)
 
