@@ -15,7 +15,8 @@ using Wait = CommandExecutor::Wait;
 
 constexpr const char* kDefaultUser = "default";
 
-bool is_redis_master(const ServerState& context) {
+bool is_redis_master(const ServerState& context, const LoginRequest& request) {
+  if (!request.is_hello) return false;  // AUTH names no role, and the status takes the locks of many threads.
   const NodeStatus status = context.node.get_status();
   return status.is_primary && !status.may_be_replaced;
 }
@@ -235,7 +236,7 @@ Wait CommandExecutor::execute_login(const Request& request) {
     // As in Redis without a password, the default user accepts any password and no other user exists.
     reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
   } else {
-    accept_login_request(*login, is_redis_master(worker_.context), client_, get_reply_buffer());
+    accept_login_request(*login, is_redis_master(worker_.context, *login), client_, get_reply_buffer());
     publish_names();
   }
   return Wait::kNone;
@@ -380,7 +381,7 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
   if (user) {
     login_.set_user(std::move(*user));
     client_entry_->set_login(login_);
-    accept_login_request(request, is_redis_master(worker_.context), client_, get_reply_buffer());
+    accept_login_request(request, is_redis_master(worker_.context, request), client_, get_reply_buffer());
     co_return publish_names();
   }
   worker_.counters.failed_logins.increment();
