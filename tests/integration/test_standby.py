@@ -389,6 +389,7 @@ def test_token_of_a_term_that_the_standby_lacks_is_diverged_before_the_first_wri
 
 @pytest.mark.parametrize("is_copier_restarted", [False, True])
 def test_standby_keeps_the_log_that_a_rollback_of_the_source_has_removed(cluster, standby, is_copier_restarted):
+    cluster.uses_log_nodes = False  # They would restore the removed writes.
     primary = cluster.start_primary(checkpoint_interval="1h")
     writer = primary.connect()
     copier = Copier(cluster, standby)
