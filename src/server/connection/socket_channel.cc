@@ -6,6 +6,7 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "runtime/base/timer.h"
 #include "runtime/client/resp.h"
 #include "server/resp/reply_writer.h"
 
@@ -27,13 +28,49 @@ SharedBytes encode_header(size_t message_size) {
 
 }  // namespace
 
+// Unlike a Signal, it resumes the receiver from the socket's event. A proof or an acknowledgment thus does not wait for
+// the loop's queued callbacks, which take hundreds of microseconds on a busy primary.
+class SocketChannel::InputAwaiter {
+ public:
+  InputAwaiter(SocketChannel& channel, TimePoint deadline) : channel_(&channel), deadline_(deadline) {}
+  ~InputAwaiter() { detach_channel(); }
+  InputAwaiter(const InputAwaiter&) = delete;
+  InputAwaiter& operator=(const InputAwaiter&) = delete;
+
+  static bool await_ready() { return false; }
+  void await_suspend(std::coroutine_handle<> receiver) {
+    receiver_ = receiver;
+    channel_->awaiter_ = this;
+    if (deadline_ != kNoDeadline) schedule_resumption(deadline_);
+  }
+  void await_resume() const {}
+
+  // The receiver may destroy the channel.
+  void resume_receiver() const { receiver_.resume(); }
+  void schedule_resumption(TimePoint time) {
+    timer_.start(time, [this] { resume_receiver(); });
+  }
+  void detach_channel() {
+    if (channel_ != nullptr) std::exchange(channel_, nullptr)->awaiter_ = nullptr;
+  }
+
+ private:
+  SocketChannel* channel_;
+  const TimePoint deadline_;
+  std::coroutine_handle<> receiver_;
+  Timer timer_;
+};
+
 SocketChannel::SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer)
     : loop_(loop), socket_(std::move(socket)), max_message_bytes_(max_message_bytes), peer_(std::move(peer)) {
   // Edge-triggered: both directions wait only after a call that would block, or a short receive.
   loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
 }
 
-SocketChannel::~SocketChannel() { loop_.unwatch(socket_.get_descriptor()); }
+SocketChannel::~SocketChannel() {
+  if (awaiter_ != nullptr) awaiter_->detach_channel();
+  loop_.unwatch(socket_.get_descriptor());
+}
 
 Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, ChannelKind kind,
                                               TimePoint deadline) {
@@ -98,12 +135,11 @@ Task<Result<SharedBytes>> SocketChannel::receive_message(Duration idle_timeout) 
 
 void SocketChannel::handle_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_peer_shut_down_ = true;
-  if ((events & ~uint32_t{EPOLLOUT}) != 0) {
-    is_drained_ = false;
-    readable_.notify_all();
-  }
   is_writable_ = true;
   send_queued_buffers();
+  if ((events & ~uint32_t{EPOLLOUT}) == 0) return;
+  is_drained_ = false;
+  if (awaiter_ != nullptr) awaiter_->resume_receiver();
 }
 
 void SocketChannel::send_queued_buffers() {
@@ -139,7 +175,7 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
       bytes_since_yield_ = 0;
       co_await yield_to_executor();
     }
-    if (is_drained_ && read_ahead_.empty()) co_await readable_.wait(deadline);
+    if (is_drained_ && read_ahead_.empty()) co_await InputAwaiter(*this, deadline);
     const Socket::Transfer transfer = receive_available_bytes(buffer, size);
     if (transfer.is_failed()) co_return fail_transfer(transfer);
     if (transfer.is_end_of_stream) co_return fail_channel("the peer closed the connection");
@@ -194,7 +230,7 @@ tl::unexpected<Error> SocketChannel::fail_channel(std::string reason, ErrorCode 
   if (!failure_) failure_ = Error{code, std::move(reason)};
   unsent_.clear();
   unsent_bytes_ = 0;
-  readable_.notify_all();
+  if (awaiter_ != nullptr) awaiter_->schedule_resumption(kDistantPast);
   return tl::unexpected(*failure_);
 }
 

@@ -35,6 +35,8 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   Task<Result<SharedBytes>> receive_message(Duration idle_timeout) override;
 
  private:
+  class InputAwaiter;
+
   void handle_events(uint32_t events) override;
   void check_peer_right();
   void send_queued_buffers();
@@ -65,7 +67,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   bool is_drained_ = false;  // No byte can be received before the next event.
   bool has_peer_shut_down_ = false;
   size_t bytes_since_yield_ = 0;
-  Signal readable_;
+  InputAwaiter* awaiter_ = nullptr;  // While a receiver is suspended.
 };
 
 }  // namespace fstore
