@@ -28,7 +28,6 @@ LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder
       coordinator_(membership, replica.store, may_have_unrecorded_disks(*replica.roots.get_newest_root())) {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(send_roots());
-  tasks_.spawn(send_batches());
 }
 
 void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message) {
@@ -54,17 +53,8 @@ void LogPublisher::publish_segment(const Segment& segment) {
   progress_time_ = get_current_time();
   recent_batches_.push_back({segment.header.slot.sequence, segment.bytes});
   recent_bytes_ += segment.bytes->size() + kBatchOverheadBytes;
-  batch_published_.notify_all();
-}
-
-// Each follower costs a system call, for which neither the replies to a batch nor the next batch should wait.
-Task<> LogPublisher::send_batches() {
-  while (true) {
-    co_await batch_published_.wait();
-    co_await yield_to_executor();
-    for (const auto& subscriber : subscribers_) send_updates(*subscriber);
-    discard_old_batches();
-  }
+  for (const auto& subscriber : subscribers_) send_updates(*subscriber);
+  discard_old_batches();
 }
 
 void LogPublisher::discard_old_batches() {

@@ -33,6 +33,8 @@ class LogPublisher {
     verifier_ = &verifier;
   }
   CacheCoordinator& get_cache_coordinator() { return coordinator_; }
+  // Sends it at once, and thus before any client learns its position. A read that names that position then needs no
+  // takeover if this node fails.
   void publish_segment(const Segment& segment);
   void record_log_write(Duration duration);
   // The store has the slots before `sequence`, whose batches have committed on log nodes.
@@ -81,7 +83,6 @@ class LogPublisher {
   Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
   Task<> send_roots();
-  Task<> send_batches();
   void discard_old_batches();
   [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);
@@ -101,7 +102,6 @@ class LogPublisher {
   TimePoint switchover_request_time_ = kDistantPast;
   CacheCoordinator coordinator_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
-  Signal batch_published_;
   TaskGroup tasks_;
 };
 
