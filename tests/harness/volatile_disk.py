@@ -8,8 +8,11 @@ from harness.cluster import Cluster
 from harness.requirements import require_program
 
 # A sync covers only the writes of its own thread. It writes their blocks in reverse order, so a kill tears a frame.
+# Asynchronous operations count as one further thread. Each is completed by a read with the same result.
 LIBRARY_SOURCE = """
 #define _GNU_SOURCE
+#include <linux/aio_abi.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -46,6 +49,29 @@ int fdatasync(int descriptor) {
   }
   return 0;
 }
+struct Submission { aio_context_t context; struct iocb control; };
+static struct Write* _Atomic last_asynchronous_write;
+static void* run_submission(void* argument) {
+  struct Submission* submission = argument;
+  struct iocb* control = &submission->control;
+  last_write = last_asynchronous_write;
+  if (control->aio_lio_opcode == IOCB_CMD_FDSYNC) fdatasync(control->aio_fildes);
+  else pwrite(control->aio_fildes, (void*)control->aio_buf, control->aio_nbytes, control->aio_offset);
+  last_asynchronous_write = last_write;
+  control->aio_lio_opcode = IOCB_CMD_PREAD;
+  control->aio_rw_flags = 0;
+  if (syscall(SYS_io_submit, submission->context, 1, &control) != 1) abort();
+  free(submission);
+  return NULL;
+}
+int io_submit(aio_context_t context, long count, struct iocb** controls) {
+  struct Submission* submission = malloc(sizeof *submission);
+  *submission = (struct Submission){context, *controls[0]};
+  pthread_t thread;
+  if (pthread_create(&thread, NULL, run_submission, submission) != 0) abort();
+  pthread_detach(thread);
+  return 1;
+}
 """
 
 
@@ -58,7 +84,7 @@ def preload_volatile_disk(cluster: Cluster) -> SyncControls:
     """Applies to the log nodes that start afterwards."""
     require_program("cc")
     library_path = cluster.directory / "volatile-disk.so"
-    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(library_path)]
+    arguments = ["cc", "-shared", "-fPIC", "-pthread", "-xc", "-", "-o", str(library_path)]
     subprocess.run(arguments, input=LIBRARY_SOURCE, text=True, check=True)
     controls = SyncControls(cluster.directory / "skip-sync", cluster.directory / "hold-sync")
     cluster.log_node_environment = {

@@ -2,6 +2,7 @@
 
 import random
 import resource
+import tempfile
 import urllib.request
 from contextlib import closing
 
@@ -97,3 +98,19 @@ def test_wildcard_address_needs_users(cluster, tmp_path):
     result = run_program(cluster.binary, "log-node", "--listen", address, "--data-dir", tmp_path)
     assert result.returncode == 1
     assert "--users-file" in result.stderr
+
+
+@pytest.mark.sanitizer
+def test_frames_are_written_where_asynchronous_writes_are_refused(cluster):
+    """A tmpfs rejects RWF_NOWAIT."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        node = cluster.start_log_node(data_dir=directory)
+        batches = [b"first", b"second"]
+        generation = GenerationClient(node.connect())
+        generation.create_generation()
+        for index, batch in enumerate(batches):
+            generation.append_batch(index, batch)
+        node.restart()
+        generation = GenerationClient(wait_for_log_node(node).connect())
+        assert generation.send_request(MessageType.READ, 0).batches == batches
+        assert node.stop() == 0

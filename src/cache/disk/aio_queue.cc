@@ -51,6 +51,19 @@ void AioQueue::start_read(int descriptor, DiskRead& read) {
   control.data = &read;
 }
 
+void AioQueue::start_write(int descriptor, DiskRead& write) {
+  start_read(descriptor, write);
+  batch_.back().aio_lio_opcode = IO_CMD_PWRITE;
+}
+
+void AioQueue::start_sync(int descriptor, DiskRead& sync) {
+  start_read(descriptor, sync);
+  iocb& control = batch_.back();
+  control.aio_lio_opcode = IO_CMD_FDSYNC;
+  control.aio_rw_flags = 0;
+  control.u.c.offset = 0;
+}
+
 bool AioQueue::poll() {
   const bool has_finished_reads = finish_reads();
   if (batch_.empty() || standby_->is_running_loop()) return has_finished_reads;

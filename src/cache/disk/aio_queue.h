@@ -26,6 +26,9 @@ class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
   [[nodiscard]] size_t get_depth() const { return events_.size(); }
   // Called on the loop, while fewer than get_depth() reads are pending. `descriptor` has O_DIRECT.
   void start_read(int descriptor, DiskRead& read);
+  // The same for a write, and for fdatasync(). The buffer of `sync` is empty.
+  void start_write(int descriptor, DiskRead& write);
+  void start_sync(int descriptor, DiskRead& sync);
 
  private:
   AioQueue(EventLoop& loop, size_t depth, Fallback fallback);

@@ -1,17 +1,22 @@
 #include "quorum/process/file_log_disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
 
+#include "cache/disk/aio_queue.h"
+
 namespace fstore::quorum {
 namespace {
 
 constexpr std::string_view kFileName = "fstore-log";
 constexpr size_t kTransferBytes = kMiB;
+// Copying a larger frame would delay the loop's replies to probes by more than a handover costs.
+constexpr size_t kMaxAsynchronousBytes = 256 * kKiB;
 
 // Direct I/O needs aligned memory.
 char* get_thread_buffer() {
@@ -41,6 +46,50 @@ Status sync_directories(std::filesystem::path directory) {
 }
 
 }  // namespace
+
+// Writes and syncs one frame at a time through Linux AIO. If the kernel refuses or fails either step, the frame's
+// thread repeats both, which is safe because a direct write leaves no state in the page cache.
+class FileLogDisk::AsynchronousWriter final : private DiskRead {
+ public:
+  explicit AsynchronousWriter(FileLogDisk& disk) : disk_(disk) {}
+
+  Status create_queue(EventLoop& loop) {
+    const auto repeat_write = [this](DiskRead& /*transfer*/) {
+      disk_.start_blocking_write(offset, {memory_.get(), byte_count_}, take_promise());
+    };
+    return AioQueue::create(loop, 1, repeat_write).map([this](std::unique_ptr<AioQueue> queue) {
+      queue_ = std::move(queue);
+    });
+  }
+
+  [[nodiscard]] bool is_idle() const { return !promise_; }
+  void start_write(uint64_t file_offset, std::string_view bytes, Promise<Status> promise) {
+    promise_ = std::move(promise);
+    byte_count_ = bytes.copy(memory_.get(), bytes.size());
+    offset = file_offset;
+    buffer = {memory_.get(), byte_count_};
+    queue_->start_write(disk_.frame_file_.get(), *this);
+  }
+
+ private:
+  void finish_read(int64_t /*result*/) override {
+    if (buffer.empty()) return take_promise().set_value({});
+    buffer = {};
+    queue_->start_sync(disk_.frame_file_.get(), *this);
+  }
+  Promise<Status> take_promise() {
+    FSTORE_CHECK(promise_);
+    Promise<Status> promise = std::move(*promise_);
+    promise_.reset();
+    return promise;
+  }
+
+  FileLogDisk& disk_;
+  const AlignedBuffer memory_ = allocate_aligned_buffer(kBlockBytes, kMaxAsynchronousBytes);
+  size_t byte_count_ = 0;
+  std::optional<Promise<Status>> promise_;
+  std::unique_ptr<AioQueue> queue_;
+};
 
 Result<std::unique_ptr<FileLogDisk>> FileLogDisk::open_directory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -78,12 +127,28 @@ FileLogDisk::~FileLogDisk() {
   background_loop_.stop();
 }
 
+void FileLogDisk::attach_loop(EventLoop& loop) {
+  if ((fcntl(frame_file_.get(), F_GETFL) & O_DIRECT) == 0) return;
+  auto writer = std::make_unique<AsynchronousWriter>(*this);
+  const Status status = writer->create_queue(loop);
+  if (!status) return spdlog::warn("the log is written through a thread, which is slower: {}", status.error().message);
+  asynchronous_writer_ = std::move(writer);
+}
+
 Future<Status> FileLogDisk::write_blocks(uint64_t offset, std::string bytes) {
-  Promise<Status> promise;
-  frame_loop_.post([this, promise, offset, bytes = std::move(bytes)]() mutable {
+  const Promise<Status> promise;
+  if (asynchronous_writer_ && asynchronous_writer_->is_idle() && bytes.size() <= kMaxAsynchronousBytes) {
+    asynchronous_writer_->start_write(offset, bytes, promise);
+  } else {
+    start_blocking_write(offset, std::move(bytes), promise);
+  }
+  return promise.get_future();
+}
+
+void FileLogDisk::start_blocking_write(uint64_t offset, std::string bytes, Promise<Status> promise) {
+  frame_loop_.post([this, promise = std::move(promise), offset, bytes = std::move(bytes)]() mutable {
     promise.set_value(write_and_sync(frame_file_, {offset, bytes.size()}, bytes));
   });
-  return promise.get_future();
 }
 
 Future<Status> FileLogDisk::zero_blocks(Extent extent) {

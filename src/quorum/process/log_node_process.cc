@@ -11,15 +11,19 @@ namespace {
 constexpr size_t kMaxConnectionCount = 4096;
 // For the TLS handshake, and then for the login.
 constexpr Duration kHandshakeTimeout = 10s;
+// The kernel runs each asynchronous sync on the submitting CPU, which must not count as contention.
+constexpr int kToleratedDelayPercent = 30;
 
 }  // namespace
 
 LogNodeProcess::LogNodeProcess(MemberOptions options, std::unique_ptr<FileLogDisk> disk, NodeSecurity& security,
                                FileDescriptor listener, MetricsListener metrics_listener, Duration busy_poll_time)
     : security_(security), disk_(std::move(disk)), member_(std::move(options), *disk_) {
+  disk_->attach_loop(loop_);
   monitoring_.emplace(std::move(metrics_listener), loop_, static_cast<Endpoints&>(*this));
   loop_.post([this, socket = std::move(listener)]() mutable { tasks_.spawn(run_member(std::move(socket))); });
-  if (busy_poll_time > 0s) loop_.post([this, busy_poll_time] { loop_.enable_busy_polling(busy_poll_time); });
+  if (busy_poll_time > 0s)
+    loop_.post([this, busy_poll_time] { loop_.enable_busy_polling(busy_poll_time, kToleratedDelayPercent); });
   loop_.start_thread("log-node");
 }
 

@@ -13,8 +13,7 @@ constexpr int kPollingScore = 16;
 constexpr int kLongWaitPenalty = 2;
 
 constexpr Duration kSampleInterval = 5ms;
-// Polling is suspended once the thread has waited for a CPU for kMaxExcessDelay more than this share of the time.
-constexpr int kToleratedDelayPercent = 3;
+// Polling is suspended once the thread has waited for a CPU for this much longer than is tolerated.
 constexpr Duration kMaxExcessDelay = 4ms;
 // It doubles each time that the contention returns within kMinSuspension.
 constexpr Duration kMinSuspension = 250ms;
@@ -36,7 +35,7 @@ bool PollingPolicy::needs_run_delay(TimePoint now) const { return now >= sample_
 
 void PollingPolicy::record_run_delay(Duration total_delay, TimePoint now) {
   if (total_delay_) {
-    const Duration tolerated_delay = (now - sample_time_) / 100 * kToleratedDelayPercent;
+    const Duration tolerated_delay = (now - sample_time_) / 100 * tolerated_delay_percent_;
     excess_delay_ = std::max(Duration::zero(), excess_delay_ + total_delay - *total_delay_ - tolerated_delay);
   }
   total_delay_ = total_delay;

@@ -14,11 +14,14 @@
 namespace fstore {
 
 inline constexpr Duration kDefaultBusyPollTime = 200us;
+// Polling is suspended while the thread waits for a CPU for more than this share of the time.
+inline constexpr int kDefaultToleratedDelayPercent = 3;
 
 // Decides when one thread polls.
 class PollingPolicy {
  public:
-  explicit PollingPolicy(Duration poll_time) : poll_time_(poll_time) {}
+  explicit PollingPolicy(Duration poll_time, int tolerated_delay_percent = kDefaultToleratedDelayPercent)
+      : poll_time_(poll_time), tolerated_delay_percent_(tolerated_delay_percent) {}
 
   // The thread has waited this long for events, polling or sleeping.
   void record_wait(Duration duration);
@@ -33,6 +36,7 @@ class PollingPolicy {
 
  private:
   Duration poll_time_;
+  int tolerated_delay_percent_;
   int short_wait_score_ = 0;
   std::optional<Duration> total_delay_;  // At sample_time_. Empty after a suspension.
   TimePoint sample_time_ = kDistantPast;
@@ -45,7 +49,9 @@ class PollingPolicy {
 class BusyPoller {
  public:
   // The duration of polls that return no event is added to `polled_time`, which any thread may read.
-  BusyPoller(Duration poll_time, std::atomic<Duration>& polled_time) : policy_(poll_time), polled_time_(polled_time) {}
+  BusyPoller(Duration poll_time, std::atomic<Duration>& polled_time,
+             int tolerated_delay_percent = kDefaultToleratedDelayPercent)
+      : policy_(poll_time, tolerated_delay_percent), polled_time_(polled_time) {}
 
   // Calls `poll` without blocking until it returns a positive event count or the poll time is over, and then once with.
   int wait_for_events(absl::FunctionRef<int(bool may_block)> poll);

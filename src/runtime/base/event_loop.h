@@ -51,7 +51,9 @@ class EventLoop final : public Executor {
   void enable_precise_timers();
 
   // Called on this loop. It then polls for up to `poll_time` before it sleeps, when its BusyPoller allows it.
-  void enable_busy_polling(Duration poll_time) { busy_poller_.emplace(poll_time, polled_time_); }
+  void enable_busy_polling(Duration poll_time, int tolerated_delay_percent = kDefaultToleratedDelayPercent) {
+    busy_poller_.emplace(poll_time, polled_time_, tolerated_delay_percent);
+  }
   // Thread-safe. The CPU time of polls that returned no event.
   [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
 
