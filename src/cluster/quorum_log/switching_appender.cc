@@ -12,9 +12,11 @@
 namespace fstore {
 namespace {
 
-// One batch is in flight while commits are faster than the spacing, which needs the fewest syncs.
-constexpr size_t kMaxBatchesInFlight = 8;
-constexpr Duration kBatchSpacing = 1ms;
+// One batch is in flight while commits are faster than the spacing, which needs the fewest syncs. The members' disks
+// then idle for a round trip per commit, so that time is taken off the spacing. See journal/commit-latency.md.
+constexpr size_t kMaxBatchesInFlight = 16;
+constexpr Duration kMaxBatchSpacing = 1ms;
+constexpr Duration kMinBatchSpacing = 250us;
 
 constexpr Duration kCheckInterval = 25ms;
 // Without two members that have made progress within this time, writes move elsewhere.
@@ -84,7 +86,9 @@ void SwitchingAppender::start_store_commits() {
 BatchLimits SwitchingAppender::get_limits() const {
   if (pause_time_) return {};
   if (!generation_appender_) return store_appender_->get_limits();
-  return {kMaxBatchesInFlight, kBatchSpacing, generation_appender_->find_new_members() == nullptr};
+  const Duration spacing = kMaxBatchSpacing - generation_appender_->get_writer().get_round_trip_time();
+  return {kMaxBatchesInFlight, std::max(spacing, kMinBatchSpacing),
+          generation_appender_->find_new_members() == nullptr};
 }
 
 AppendedBatch SwitchingAppender::append_batch(SegmentHeader header, SegmentBuilder records) {

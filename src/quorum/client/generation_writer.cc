@@ -76,7 +76,10 @@ Task<Status> GenerationWriter::receive_acknowledgments(Member& member) {
     const Result<SharedBytes> message = co_await member.channel->receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(message);
     FSTORE_CO_RETURN_IF_ERROR(MessageSet<StateReply>::dispatch_message(**message, [&](const StateReply& reply) {
-      if (reply.state.id == member.id && !member.has_left) record_state(member, reply.state);
+      if (reply.state.id != member.id || member.has_left) return;
+      // A probe's id is the time at which it was sent.
+      if (reply.request_id != 0) record_round_trip(member, get_current_time() - TimePoint(Duration(reply.request_id)));
+      record_state(member, reply.state);
     }));
   }
   co_return Status();
@@ -86,9 +89,18 @@ Task<> GenerationWriter::send_probes() {
   while (true) {
     co_await sleep_for(kProbeInterval);
     for (const Member& member : members_) {
-      if (member.channel) member.channel->send_message(encode_message(Probe{member.id}));
+      const auto send_time = static_cast<uint64_t>(get_current_time().time_since_epoch().count());
+      if (member.channel) member.channel->send_message(encode_message(Probe{member.id, 0, send_time}));
     }
   }
+}
+
+void GenerationWriter::record_round_trip(Member& member, Duration duration) {
+  member.round_trip_time = std::min(member.round_trip_time, duration);
+  std::vector<Duration> times(members_.size());
+  std::ranges::transform(members_, times.begin(), &Member::round_trip_time);
+  std::ranges::sort(times);
+  if (times[kQuorumSize - 1] != Duration::max()) round_trip_time_ = times[kQuorumSize - 1];
 }
 
 void GenerationWriter::record_state(Member& member, const GenerationState& state) {

@@ -41,12 +41,15 @@ class GenerationWriter {
   [[nodiscard]] size_t count_working_members(Duration timeout) const {
     return std::ranges::count_if(members_, [&](const Member& member) { return member.is_working(timeout); });
   }
+  // The shortest round trip so far to the nearest kQuorumSize members, without a sync. 0 before the first probes.
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
 
  private:
   struct Member : MemberProgress {
     GenerationId id;
     std::unique_ptr<Channel> channel;
     BatchIndex sent_count = 0;  // On `channel`.
+    Duration round_trip_time = Duration::max();
   };
   struct KeptBatch {
     SharedBytes bytes;
@@ -58,6 +61,7 @@ class GenerationWriter {
   Task<> run_member(Member& member);
   Task<Status> receive_acknowledgments(Member& member);
   Task<> send_probes();
+  void record_round_trip(Member& member, Duration duration);
   void record_state(Member& member, const GenerationState& state);
   void release_batches();
 
@@ -68,6 +72,7 @@ class GenerationWriter {
   BatchIndex first_kept_index_ = 0;
   uint64_t appended_bytes_ = 0;
   BatchIndex committed_count_ = 0;
+  Duration round_trip_time_{};
   TaskGroup tasks_;
 };
 

@@ -178,6 +178,7 @@ Duration EventLoop::poll_descriptors() {
   if (is_idle && busy_poller_) {
     busy_poller_->wait_for_events([&](bool may_block) {
       if (!may_block && (call_pollers() || has_posted_)) return 1;
+      if (!may_block && has_precise_timers_ && timeout && get_time() >= poll_time + *timeout) return 1;
       return event_count = wait_for_events(events, may_block ? timeout : 0s);
     });
   } else {

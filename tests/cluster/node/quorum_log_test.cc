@@ -206,6 +206,21 @@ TEST_F(QuorumLogTest, FollowerProvesFreshnessInOneRoundTrip) {
   EXPECT_EQ(durations.back() - client_duration, 2ms);
 }
 
+TEST_F(QuorumLogTest, WriteDoesNotWaitForTheBatchInFlightBetweenZones) {
+  configure_log_nodes({});
+  ASSERT_TRUE(wait_for_members(0));
+  get_cluster().get_network().set_delay_range(1ms, 1ms);
+  configure_log_nodes({0, 1, 2});
+  ASSERT_TRUE(wait_for_members(3));
+  wait_for_checkpoint();
+  for (SimulatedLogNode& node : get_cluster().get_log_nodes()) node.disk.latency = 100us;
+  run_for(1s);
+  const Duration single_duration = time_command(0, {"ROW.PUT", "t", "first", "value"});
+  send_command(0, {"ROW.PUT", "t", "second", "value"});
+  run_for(300us);
+  EXPECT_LT(time_command(0, {"ROW.PUT", "t", "third", "value"}), single_duration + 200us);
+}
+
 TEST_F(QuorumLogTest, FollowerThatCannotReachTheMembersGetsProofsFromThePrimary) {
   const auto time_reads = [&] {
     std::vector<Duration> durations;
