@@ -42,3 +42,6 @@ once the reads have met different fractions of a second. An unnoticed error is t
 
 The simulation's `Date` now has whole seconds, and is wrong in a third of the seeds with clock faults. The tolerance for an early expiry was 3 s. It is now 2 ms, plus the largest error of a wall clock that was under a second;
 half of those seeds have no such error.
+Removing the wall clock from the start of the range fails 19 of 500 seeds, and removing it from the end fails 11.
+
+With right clocks, the range had a width of 0 at the first write after each of 40 starts of a primary, both on a store without latency and with the profile `s3`.
