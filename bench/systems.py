@@ -161,7 +161,7 @@ class Fstore(System):
         # The harness sets this variable to 0. An empty value selects the default.
         self.cluster.node_environment = {"FSTORE_CREATE_HISTORY": "" if settings.history else "0"}
         memory_mib = max(settings.memory_mib, MIN_PRIMARY_MEMORY_MIB)
-        options: Options = {"threads": 2, "busy-poll": 0, "memory-cache": f"{memory_mib}MiB"}
+        options: Options = {"threads": 2, "memory-cache": f"{memory_mib}MiB"}
         with use_cpus(store_cpus):
             self.cluster.start_store(latency_profile, data_dir=self._store_directory)
         self.cluster.binary = self.binary

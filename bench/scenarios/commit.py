@@ -130,7 +130,6 @@ COMMIT = Scenario(
     | {
         "systems": ["roofline", "fstore", "s3-express", "postgresql", "etcd"],
         "durable_peers": True,
-        "primary_option": [("busy-poll", "200us")],  # The product's default, which the other scenarios turn off.
         "data_mib": 64,
         "merchants": 200,
         # A connection to PostgreSQL or etcd has one commit in progress at a time.
