@@ -86,6 +86,22 @@ def test_no_node_confirms_a_write_whose_loss_was_accepted(cluster):
         client.expect_error("DIVERGED", "LOG.WAIT", lost_position)
 
 
+def test_latest_does_not_return_a_lost_write_while_the_first_write_of_the_successor_is_in_flight(cluster):
+    primary = start_database(cluster)
+    follower = cluster.start_follower()
+    follower.wait_for_info(applied_position=put_unstored_row(primary, "lost"))
+    time.sleep(0.6)  # The follower applies the next cut.
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    cluster.accept_loss_of_log()
+    successor = cluster.start_primary(use_proxies=True, checkpoint_interval="1h")
+    successor.store_proxy.reject_requests("PUT")
+    successor.connect().send("ROW.PUT", "t", "later", "value")
+    client = follower.connect()
+    for _ in range(2):
+        client.expect_error("STALE", "ROW.GET", "t", "lost", "AFTER", 0, "LATEST", "WAIT", 500)
+
+
 def test_waiting_log_wait_does_not_confirm_a_write_whose_loss_was_accepted(cluster):
     primary = start_database(cluster)
     follower = cluster.start_follower()

@@ -218,7 +218,7 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   if (!log_.has_reached_term(stream.term)) return;
   // After an accepted loss of log nodes, this node may have applied batches that the new term lacks.
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  if (snapshot && snapshot->point.next_slot.term < stream.term && snapshot->point.position > reply.sent_position)
+  if (snapshot && snapshot->point.next_slot.term < stream.term && snapshot->point.position > reply.committed_position)
     return;
   replica_.engine.certify_freshness(get_freshness(reply));
 }
