@@ -35,12 +35,15 @@ without stored state can be exact in one case and safe in the other. The audit h
 ## The resolution of `Date`
 
 One reply bounds the store's clock to a second plus a round trip. A range that always included those bounds would be safe for any error, but would delay expiry by up to a second after each start, with right clocks.
-The target is 100 ms. So the wall clock counts as right if it is within the bounds, and within a second of both. `DateTracker` intersects the bounds of all reads of the root, which narrows them to a round trip
-once the reads have met different fractions of a second. An unnoticed error is therefore at most a second, and within one term it shortens no duration.
+The target is 100 ms. So the wall clock counts as right if it is within the bounds, and within 1.2 s of both. `DateTracker` intersects the bounds of all reads of the root, which narrows them to a round trip and a margin
+once the reads have met different fractions of a second. An unnoticed error is therefore at most 1.1 s, and within one term it shortens no duration.
+
+The first version had no margin. With right clocks, 4 of 200 runs of one test then had a range of up to 77 ms. The page store takes `Date` from `time()`, which is a few milliseconds behind, so a reply just after a full second
+proved that the wall clock was ahead. Real stores can do the same. Each reply's bounds now have 100 ms more on both sides.
 
 ## Checks
 
-The simulation's `Date` now has whole seconds, and is wrong in a third of the seeds with clock faults. The tolerance for an early expiry was 3 s. It is now 2 ms, plus the largest error of a wall clock that was under a second;
+The simulation's `Date` now has whole seconds, and is wrong in a third of the seeds with clock faults. The tolerance for an early expiry was 3 s. It is now 2 ms, plus the largest error of a wall clock that was at most 1.1 s;
 half of those seeds have no such error.
 Removing the wall clock from the start of the range fails 19 of 500 seeds, and removing it from the end fails 11.
 

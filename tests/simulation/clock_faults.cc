@@ -6,8 +6,8 @@ namespace fstore::simulation {
 namespace {
 
 constexpr Duration kMaxClockError = 30min;
-// The store's `Date` may not reveal an error of up to a second.
-constexpr Duration kMinDetectedError = 1s + kTimeRoundingError;
+// The store's `Date` may not reveal an error of up to 1.1 s.
+constexpr Duration kMinDetectedError = 1100ms + kTimeRoundingError;
 
 }  // namespace
 
@@ -43,14 +43,14 @@ void ClockFaults::stop_faults() {
 }
 
 // New deadlines then count from the upper bound of the store's clock. Right clocks disagree only while slow responses
-// leave its bounds over a second apart.
+// leave its bounds over 1.2 s apart.
 void ClockFaults::observe_disagreement() {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (!node.is_running() || &node.get_executor(ExecutorRole::kControl) != &Executor::get_current()) continue;
     const TimeRange range = node.get_store().get_dates().find_range(get_current_time()).value_or(TimeRange());
     const Duration width = std::chrono::milliseconds(range.max_ms - range.min_ms);
     Duration& tolerance = store_.get_clock_tolerances().late;
-    if (has_wrong_clock_ || width > 1s) tolerance = std::max(tolerance, max_error_ + width + kTimeRoundingError);
+    if (has_wrong_clock_ || width > 1200ms) tolerance = std::max(tolerance, max_error_ + width + kTimeRoundingError);
   }
 }
 

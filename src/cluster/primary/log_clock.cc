@@ -11,6 +11,8 @@ using std::chrono::milliseconds;
 constexpr Duration kMinStep = 2s;
 // The monotonic clock drifts by at most this fraction, as in NTP.
 constexpr int kDriftDivisor = 2000;
+// The width of the store's bounds after one fast response.
+constexpr uint64_t kMaxAgreementDistanceMs = 1200;
 // In the year 2191. A later time could overflow a Duration.
 constexpr uint64_t kMaxReadingMs = 7'000'000'000'000;
 
@@ -18,7 +20,7 @@ constexpr uint64_t kMaxReadingMs = 7'000'000'000'000;
 // and may be equal.
 TimeRange combine_readings(uint64_t wall_ms, const std::optional<TimeRange>& store) {
   if (!store || (store->min_ms <= wall_ms && wall_ms <= store->max_ms &&
-                 std::max(wall_ms - store->min_ms, store->max_ms - wall_ms) <= kStoreTimeResolutionMs)) {
+                 std::max(wall_ms - store->min_ms, store->max_ms - wall_ms) <= kMaxAgreementDistanceMs)) {
     return {wall_ms, wall_ms};
   }
   record_rare_branch("clocks disagree");

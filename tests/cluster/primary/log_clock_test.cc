@@ -54,15 +54,15 @@ TEST(LogClockTest, ExpiresByTheEarlierClockAndCountsFromTheLaterOneUntilTheyAgre
   }
 }
 
-TEST(LogClockTest, TrustsTheWallClockOnlyIfItIsWithinTheStoresBoundsAndASecondOfBoth) {
+TEST(LogClockTest, TrustsTheWallClockOnlyIfItIsWithinTheStoresBoundsAndCloseToBoth) {
   const auto read_first_errors = [](int64_t wall_error_ms, uint64_t store_margin_ms) {
     LogClock clock(1);
     return read_errors(clock, 0, wall_error_ms, 0, store_margin_ms);
   };
-  EXPECT_EQ(read_first_errors(0, 1000), kNoError);
+  EXPECT_EQ(read_first_errors(0, 1200), kNoError);
   EXPECT_EQ(read_first_errors(-500, 500), Errors(-500, -500));
   EXPECT_EQ(read_first_errors(-501, 500), Errors(-501, 500));
-  EXPECT_EQ(read_first_errors(1001, 3000), Errors(-3000, 3000));
+  EXPECT_EQ(read_first_errors(1, 1200), Errors(-1200, 1200));
 }
 
 TEST(LogClockTest, UsesTheWallClockIfTheStoreSendsNoDate) {
@@ -90,7 +90,7 @@ TEST(LogClockTest, RangeContainsTheTrueTimeAcrossTakeoversWhileEitherClockIsRigh
   int64_t log_time_ms = 0;
   for (int64_t elapsed_ms = 0; elapsed_ms < kDayMs; elapsed_ms += static_cast<int64_t>(random() % 5000)) {
     if (random() % 5 == 0) clock = LogClock(log_time_ms);
-    const int64_t error_ms = (static_cast<int64_t>(random() % 3) - 1) * (1001 + static_cast<int64_t>(random() % 9000));
+    const int64_t error_ms = (static_cast<int64_t>(random() % 3) - 1) * (1201 + static_cast<int64_t>(random() % 9000));
     const bool is_store_wrong = random() % 2 == 0;
     const auto [log_error_ms, clock_error_ms] =
         read_errors(clock, elapsed_ms, is_store_wrong ? 0 : error_ms, is_store_wrong ? error_ms : 0, random() % 3000);
