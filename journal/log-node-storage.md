@@ -74,7 +74,7 @@ Polling is the only single change that clearly gains: 17% at 10,000 rows/s, and 
 otherwise idle. The guess that the handover to the sync thread mattered was wrong: removing it altogether gained nothing measurable. The device has no
 forced unit access, so `RWF_DSYNC` is the same write and flush.
 
-Everything together gains another 9%. It was not built, because `io_submit` can block on a hung device, which would delay seals and probes, and because a
+Everything together gains another 9%. It was not built [at first](commit-latency.md), because `io_submit` can block on a hung device, which would delay seals and probes, and because a
 power loss between overlapping syncs leaves a hole before an intact frame, for which recovery would need a new rule.
 
 The goal is still missed here: 539 µs is 2.3 times the idle device's sync plus a round trip without polling (about 135 + 95). It is 1.6 times with the sync of a device that three log nodes

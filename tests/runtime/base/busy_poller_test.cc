@@ -36,6 +36,12 @@ TEST_F(PollingPolicyTest, StopsWhileTheCpuIsContendedAndResumesAfterwards) {
   EXPECT_EQ(simulate_thread(1s, 100us, 0), 100);
 }
 
+TEST_F(PollingPolicyTest, ContinuesWithinItsToleratedDelay) {
+  policy = PollingPolicy(200us, 30);
+  EXPECT_GE(simulate_thread(1s, 100us, 10), 99);
+  EXPECT_LE(simulate_thread(30s, 100us, 50), 1);
+}
+
 TEST_F(PollingPolicyTest, OneLongDelayStopsPollingBriefly) {
   simulate_thread(1s, 100us, 0);
   total_delay += 90ms;
