@@ -46,10 +46,6 @@ struct Backend : std::enable_shared_from_this<Backend> {
   [[nodiscard]] bool is_usable() const { return is_connected && is_verified() && !is_alias && report.reader_count > 0; }
   [[nodiscard]] bool is_healthy() const { return rank <= Rank::kPrimary; }
   [[nodiscard]] bool is_at_limit() const { return limit.is_reached(outstanding_count); }
-  // A spare node may have to fetch its pages from the store, so its late reads leave it a single one at a time.
-  [[nodiscard]] bool is_too_slow_as_spare() const {
-    return weight < max_weight / 2 && static_cast<double>(outstanding_count + 1) > 64 * weight / max_weight;
-  }
 
   // Updated with each request:
   size_t outstanding_count = 0;  // Requests of a timed class that this node has not answered.
@@ -59,8 +55,9 @@ struct Backend : std::enable_shared_from_this<Backend> {
 
   // Maintained by the Balancer:
   Rank rank = Rank::kUnusable;
-  double weight = 1;          // Falls while the node is late more often than others.
-  double max_weight = 1;      // Rises with the time for which the process has been healthy.
+  double weight = 1;      // Falls while the node is late more often than others.
+  double max_weight = 1;  // Rises with the time for which the process has been healthy.
+  TimePoint penalty_time = kDistantPast;
   size_t assigned_count = 0;  // Recent reads of which it was the first choice, whether it got them or not.
   ClassDurations latencies = kInitialLatencies;  // Estimates of the 95th percentile.
 

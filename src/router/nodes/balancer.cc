@@ -27,6 +27,13 @@ constexpr double kInitialWeight = 1.0 / 48;
 constexpr int64_t kMinWarmPercent = 50;
 constexpr double kSlowWeightRatio = 1.0 / 32;
 
+// A spare node, which is outside the best rank, keeps its weight only while under 1.4% of its reads are late. Those of
+// one burst count once.
+constexpr double kSpareLateFactor = 0.5;
+constexpr Duration kSparePenaltyInterval = 10ms;
+// A spare node with under half of its weight can have that share of this many reads outstanding.
+constexpr double kSpareReadCount = 64;
+
 constexpr double kFirstNodePreference = 32;
 // The reads of a cold tenant change their first node only if it has a quarter more than the second, beyond chance.
 constexpr size_t kImbalanceDivisor = 4;
@@ -153,10 +160,16 @@ Backend* Balancer::find_least_loaded_node(Rank rank) const {
   Backend* best = nullptr;
   for (Backend* node : usable_) {
     if (node->rank != rank || node->is_at_limit() || node->is_silent) continue;
-    if (rank != best_rank_ && (!is_local(*node, options_.zone) || node->is_too_slow_as_spare())) continue;
+    if ((rank != best_rank_ && !is_local(*node, options_.zone)) || is_slow_spare(*node)) continue;
     if (best == nullptr || get_load(*node) < get_load(*best)) best = node;
   }
   return best;
+}
+
+bool Balancer::is_slow_spare(const Backend& node) const {
+  const double share = node.weight / node.max_weight;
+  return node.rank > best_rank_ && share < 0.5 &&
+         static_cast<double>(node.outstanding_count + 1) > share * kSpareReadCount;
 }
 
 Backend* Balancer::find_spare_node(TimePoint now) {
@@ -164,6 +177,11 @@ Backend* Balancer::find_spare_node(TimePoint now) {
   // The other ranks have cold caches, so they are no help against a stall.
   if (now - std::exchange(full_time_, now) >= kMaxFullGap) full_start_time_ = now;
   if (now - full_start_time_ < kMaxFullGap) return nullptr;
+  // Nor against a backlog behind the peers or the store, which they share. Their reads would delay the commits.
+  const auto is_saturated = [&](const Backend* node) {
+    return node->rank == best_rank_ && node->limit.has_found_queue();
+  };
+  if (std::ranges::none_of(usable_, is_saturated)) return nullptr;
   for (const Rank rank : {Rank::kPrimary, Rank::kUnready}) {
     if (Backend* node = rank > best_rank_ ? find_least_loaded_node(rank) : nullptr) return node;
   }
@@ -237,7 +255,12 @@ void Balancer::record_latency(Backend& node, LatencyClass type, Duration latency
   if (latency < get_hedge_delay(type)) scale_weight(node, kTimelyFactor);
 }
 
-void Balancer::penalize_node(Backend& node) { scale_weight(node, kLateFactor); }
+void Balancer::penalize_node(Backend& node) const {
+  if (node.rank <= best_rank_ || node.rank > Rank::kUnready) return scale_weight(node, kLateFactor);
+  if (get_current_time() - node.penalty_time < kSparePenaltyInterval) return;
+  node.penalty_time = get_current_time();
+  scale_weight(node, kSpareLateFactor);
+}
 
 void Balancer::record_probe(Backend& node) { scale_weight(node, kProbeFactor); }
 

@@ -38,6 +38,8 @@ class Balancer {
   [[nodiscard]] Backend* find_alternative(Affinity affinity, BackendMask excluded, Position position = 0) const;
   // False if new reads should avoid `node`.
   [[nodiscard]] bool is_active(const Backend& node) const { return node.rank == best_rank_ && !is_slow(node); }
+  // True for a node outside the best rank whose late reads allow no further one. It may be reading from the store.
+  [[nodiscard]] bool is_slow_spare(const Backend& node) const;
   // `node` may be null. While no node is ready, the unready followers take each other's retries.
   [[nodiscard]] bool accepts_retry(const Backend* node) const {
     return node != nullptr && (node->is_healthy() || (node->rank == Rank::kUnready && best_rank_ == Rank::kUnready));
@@ -48,7 +50,7 @@ class Balancer {
   [[nodiscard]] Duration get_hedge_delay(LatencyClass type) const { return hedge_delays_[static_cast<size_t>(type)]; }
   void record_latency(Backend& node, LatencyClass type, Duration latency) const;
   // For a read that is late, refused or lost.
-  static void penalize_node(Backend& node);
+  void penalize_node(Backend& node) const;
   static void record_probe(Backend& node);
   // The node's process is new, so its share starts small.
   static void reset_node(Backend& node);

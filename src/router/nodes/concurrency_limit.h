@@ -17,6 +17,7 @@ class ConcurrencyLimit {
   [[nodiscard]] bool is_reached(size_t outstanding_count) const {
     return outstanding_count >= std::min(limit_, rate_limit_);
   }
+  [[nodiscard]] bool has_found_queue() const { return limit_ != SIZE_MAX; }
 
   // `delay` is the latency of a short read beyond the round trip, or 0 if the node has idle time.
   void record_delay(Duration delay, size_t outstanding_count, TimePoint now) {
@@ -45,7 +46,7 @@ class ConcurrencyLimit {
 
  private:
   static constexpr Duration kInterval = 10ms;
-  static constexpr Duration kTargetDelay = 1500us;
+  static constexpr Duration kTargetDelay = 750us;
   static constexpr size_t kMinLimit = 2;
   static constexpr Duration kLimitLifetime = 1s;
 

@@ -50,7 +50,8 @@ void Upstream::check_progress(Duration pause_duration) {
   // The time for which this thread was paused is no stall: replies may be waiting in its sockets.
   if (pause_duration > kCheckInterval) start_time_ = std::min(start_time_ + pause_duration, now);
   if (is_timed(attempts_.front()) && !std::exchange(is_late_, true)) {
-    if (was_connected() && attempts_.front().latency_class <= LatencyClass::kSmall) Balancer::penalize_node(node_);
+    if (was_connected() && attempts_.front().latency_class <= LatencyClass::kSmall)
+      pool_.balancer_.penalize_node(node_);
     pool_.directory_.suspect_silence(node_, now);
     if (link_.get_steady_time() < start_time_) link_.record_late_reply();
   }

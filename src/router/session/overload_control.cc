@@ -53,7 +53,7 @@ bool OverloadControl::try_admit_read(Client& client, uint64_t tenant_hash, const
   if (!is_sheddable(client)) return true;
   client.marked_overload_index = overload_index_;
   // Thousands of tenants that are each within their share can fill a node too.
-  if (delay > kMaxStartDelay || node.limit.is_reached(node.outstanding_count / 2) ||
+  if (delay > kMaxStartDelay || node.limit.is_reached(node.outstanding_count * 2 / 3) ||
       !shares_.try_admit_read(tenant_hash, node.is_at_limit())) {
     ++refusal_count_;
     return false;

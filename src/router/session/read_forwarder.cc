@@ -27,7 +27,7 @@ bool ReadForwarder::can_start_read() const {
   // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
   const Backend& node = upstreams_.front()->get_node();
   Balancer& balancer = context_.balancer;
-  const bool is_spare = node.is_healthy() && !node.is_too_slow_as_spare();
+  const bool is_spare = node.is_healthy() && !balancer.is_slow_spare(node);
   if (!balancer.is_active(node) && (!is_spare || !balancer.is_fleet_full(context_.get_time()))) return false;
   if (is_pipeline_recent() || context_.overload.is_sheddable(session_.admission)) return true;
   if (balancer.is_overloaded(node)) return false;
@@ -288,6 +288,7 @@ Backend* ReadForwarder::choose_retry_node(RoutedRequest& request, const Backend&
   if (!balancer.accepts_retry(node)) return nullptr;
   // A full follower is still quicker than a spare node that reads from the store.
   if (cause == RetryCause::kLate && node->is_at_limit() && node->rank >= failed_node.rank) return nullptr;
+  if (cause == RetryCause::kLate && failed_node.is_at_limit() && balancer.is_slow_spare(*node)) return nullptr;
   // A retry on another node can have a higher position, so the budget has to cover the later reads too.
   const uint64_t read_count = session_.pipeline.get_end_sequence() - request.sequence;
   return context_.retries.try_retry(request.retry_counts, cause, is_isolated, read_count) ? node : nullptr;
@@ -341,7 +342,7 @@ void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
       return;
   }
   if (is_pinned) record_rare_branch("router lost a snapshot");
-  if (failure == Failure::kLost) Balancer::penalize_node(upstream.get_node());
+  if (failure == Failure::kLost) context_.balancer.penalize_node(upstream.get_node());
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (is_pinned || !needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);

@@ -50,7 +50,7 @@ RetryCause classify_error(std::string_view reply) {
 }
 
 void RetryPolicy::record_failure(Backend& node, RetryCause cause, TimePoint now) {
-  if (cause == kOverloaded || cause == kUnreadablePage) Balancer::penalize_node(node);
+  if (cause == kOverloaded || cause == kUnreadablePage) balancer_.penalize_node(node);
   affected_times_[fmt::underlying(cause)][node.index % 64] =
       now + kRetryRules[fmt::underlying(cause)].affected_duration;
 }

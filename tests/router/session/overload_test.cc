@@ -130,6 +130,7 @@ TEST_F(RouterOverloadTest, BacklogBehindPeersIsRefusedQuickly) {
     EXPECT_GT(outcome.answer_times.size(), 9000);
     EXPECT_LT(get_percentile(outcome.answer_times, 99), 100ms);
     EXPECT_LT(get_percentile(outcome.refusal_times, 50), 50ms);
+    EXPECT_LT(outcome.primary_attempt_count, 500);
   }
   run_reads(8000, 2s);
   EXPECT_THAT(run_reads(8000, 1s).refusal_times, testing::IsEmpty());
