@@ -110,13 +110,29 @@ void Memtable::add_row(const Operation& operation, Position position) {
 
 void Memtable::prefetch_insertions(std::span<const LogRecord> records) const {
   struct Search {
+    TableId table;
     std::string_view key;
-    const Node* before;
-    const Node* after = nullptr;  // Its memory has been requested.
+    const TableEntry* entry;  // Its memory has been requested, like that of the nodes.
+    const Node* before = nullptr;
+    const Node* after = nullptr;
     size_t level = kMaxHeight;
 
     // Returns false at the end of the search.
-    bool advance() {
+    bool advance() { return before == nullptr ? advance_in_bucket() : advance_in_list(); }
+
+    bool advance_in_bucket() {
+      if (entry == nullptr) return false;
+      if (entry->table == table) {
+        before = entry->head;
+        prefetch_bytes(before, sizeof(Node) + kMaxHeight * sizeof(Node::Link));
+      } else {
+        entry = entry->next;
+        __builtin_prefetch(entry);
+      }
+      return true;
+    }
+
+    bool advance_in_list() {
       if (after != nullptr && after->get_key() < key) {
         before = std::exchange(after, nullptr);
         ++level;
@@ -132,16 +148,16 @@ void Memtable::prefetch_insertions(std::span<const LogRecord> records) const {
     }
   };
   boost::container::small_vector<Search, kMaxBatchSize> searches;
+  const Buckets buckets = *buckets_;
   for (const LogRecord& record : records) {
     if (record.empty() || record.front().changes_schema()) continue;
     const Operation& operation = record.front();
     const uint64_t hash = hash_table_key(operation.table, compute_hash(operation.key));
     __builtin_prefetch(&filter_[get_filter_word_index(hash, kFilterWordCount)]);
     __builtin_prefetch(&shortcuts_[hash % kShortcutCount]);
-    if (const Node* head = find_head(operation.table)) {
-      prefetch_bytes(head, sizeof(Node) + kMaxHeight * sizeof(Node::Link));
-      searches.push_back({operation.key, head});
-    }
+    const TableEntry* entry = buckets[hash_table(operation.table) & (buckets.size() - 1)];
+    __builtin_prefetch(entry);
+    searches.push_back({operation.table, operation.key, entry});
   }
   while (!searches.empty()) {
     size_t active_count = 0;
