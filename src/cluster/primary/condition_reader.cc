@@ -103,11 +103,13 @@ Task<Status> ConditionReader::fetch_missing_pages(RequestContext request) {
 }
 
 Task<bool> ConditionReader::prefetch_missing_pages(RequestContext request) {
+  lacks_prefetch_memory_ = false;
   if (!missing_pages_.empty()) {
     remembers_results_ = is_prefetch_ = true;
     const size_t byte_count = finish_round();
-    if (byte_count <= kMaxSmallReservationBytes && memory_->try_grow(byte_count)) {
-      if (co_await fetch_missing_pages(std::move(request))) co_return true;
+    if (byte_count <= kMaxSmallReservationBytes) {
+      lacks_prefetch_memory_ = !memory_->try_grow(byte_count);
+      if (!lacks_prefetch_memory_ && co_await fetch_missing_pages(std::move(request))) co_return true;
     }
   }
   loader_.forget_missing_pages();

@@ -51,6 +51,8 @@ class ConditionReader {
   // Instead of both: fetches the pages only if there are a few and memory is free, and returns true if it did.
   // Otherwise it releases all pages and memory, and keeps only the results.
   Task<bool> prefetch_missing_pages(RequestContext request);
+  // True if the last call of it has failed only because other conditions held the memory.
+  [[nodiscard]] bool lacks_prefetch_memory() const { return lacks_prefetch_memory_; }
 
  private:
   struct KnownResult {
@@ -73,6 +75,7 @@ class ConditionReader {
   boost::unordered_flat_map<PageKey, PageReference> missing_pages_;
   size_t missing_bytes_ = 0;
   bool remembers_results_ = false;
+  bool lacks_prefetch_memory_ = false;
   bool is_prefetch_ = false;
   bool has_new_results_ = false;  // In this round.
   boost::unordered_flat_map<const Mutation*, KnownResult> known_results_;

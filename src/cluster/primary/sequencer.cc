@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "admission/tenant_prefix.h"
 #include "cluster/primary/lease_request.h"
 #include "cluster/primary/tenant_limiter.h"
@@ -17,6 +19,7 @@ constexpr size_t kLogBytesPerCpuCost = 256;
 constexpr int kChecksPerTimeout = 20;
 constexpr size_t kPrefetchDistance = 4;  // In writes.
 constexpr size_t kWritesPerBacklogTurn = 32;
+constexpr size_t kRestartedPrefetchDistance = 64;  // In writes.
 constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
@@ -158,6 +161,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     if (std::holds_alternative<MissingPages>(turn->validation)) {
       overlay.reset();
       *turn = {};
+      restart_prefetches(client);
       FSTORE_CO_RETURN_IF_ERROR(co_await fetch_condition_pages(client, conditions));
       continue;
     }
@@ -395,6 +399,15 @@ Task<> Sequencer::prefetch_conditions(const Write& write, ConditionReader& condi
     validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(),
                          conditions);
   } while (co_await conditions.prefetch_missing_pages(write.request));
+}
+
+// The prefetches of a backlog can exceed their memory. Reading those rows one by one would keep the backlog growing.
+void Sequencer::restart_prefetches(Client& client) {
+  for (Write& write : client.writes | std::views::take(kRestartedPrefetchDistance)) {
+    if (!write.prefetch || !write.prefetch->conditions.lacks_prefetch_memory()) continue;
+    write.prefetch->task.spawn(prefetch_conditions(write, write.prefetch->conditions));
+    if (write.prefetch->conditions.lacks_prefetch_memory()) return;
+  }
 }
 
 void Sequencer::reply_to_committed_writes() {

@@ -140,6 +140,7 @@ class Sequencer {
   [[nodiscard]] bool is_large(const Write& write) const;
   ConditionReader create_condition_reader();
   Task<> prefetch_conditions(const Write& write, ConditionReader& conditions);
+  void restart_prefetches(Client& client);
   Task<> release_checkpointed_overlay();
   Task<> watch_waiting_writes();
   void find_overloading_tenants();

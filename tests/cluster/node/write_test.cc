@@ -118,6 +118,27 @@ TEST_F(WriteTest, PipelinedConditionsOnColdRowsWaitForTheirPagesTogether) {
   EXPECT_LT(get_time() - start_time, 500ms);
 }
 
+TEST_F(WriteTest, ConditionsBeyondTheMemoryForPrefetchesStillWaitTogether) {
+  constexpr size_t kConditionCount = 600;
+  constexpr size_t kStride = 40;
+  options_.node.memory_cache_bytes = 32 * kKiB;
+  options_.node.client_memory_bytes = 8 * kMiB;
+  start_cluster();
+  fill_table("t", kConditionCount * kStride, 'a');
+  wait_for_checkpoint();
+  restart_node(0);
+  wait_for_takeover(0);
+  get_store(0).set_latency(20ms);
+  std::vector<CommandLine> commands;
+  commands.reserve(kConditionCount);
+  for (size_t index = 0; index < kConditionCount; ++index) {
+    commands.push_back({"ROW.CAS", "t", make_key(index * kStride), "EXPECT", std::string(200, 'a'), "DEL"});
+  }
+  const TimePoint start_time = get_time();
+  EXPECT_THAT(wait_for_error_codes(send_pipeline(commands)), testing::Each(""));
+  EXPECT_LT(get_time() - start_time, 1s);
+}
+
 TEST_F(WriteTest, PrefetchedConditionSeesWriteThatOvertookIt) {
   start_cluster();
   commit_write({"TABLE.CREATE", "u"});
