@@ -1,11 +1,13 @@
 #include "server/connection/socket_channel.h"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "runtime/base/future.h"
 #include "runtime/base/timer.h"
 #include "runtime/client/resp.h"
 #include "server/resp/reply_writer.h"
@@ -19,6 +21,20 @@ constexpr size_t kMaxBuffersPerSend = 64;
 constexpr size_t kReceiveSliceBytes = 256 * kKiB;
 constexpr size_t kReadAheadBytes = 32 * kKiB;
 constexpr size_t kMaxHandshakeReplyBytes = 512;
+// The kernel takes longer for such a send than the wakeup of another thread does.
+constexpr size_t kMinOffloadedBytes = 32 * kKiB;
+
+thread_local Executor* send_executor = nullptr;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+// Sends the first of `messages`, starting at `offset`.
+Transfer send_first_buffers(Socket& socket, const auto& messages, size_t offset) {
+  boost::container::static_vector<iovec, kMaxBuffersPerSend> buffers;
+  for (size_t index = 0; index < std::min(messages.size(), kMaxBuffersPerSend); ++index) {
+    const std::string_view bytes = std::string_view(*messages[index]).substr(index == 0 ? offset : 0);
+    buffers.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+  }
+  return socket.send_buffers({buffers.data(), buffers.size()});
+}
 
 SharedBytes encode_header(size_t message_size) {
   std::string header(kHeaderBytes, '\0');
@@ -71,6 +87,8 @@ SocketChannel::~SocketChannel() {
   if (awaiter_ != nullptr) awaiter_->detach_channel();
   loop_.unwatch(socket_.get_descriptor());
 }
+
+void SocketChannel::set_send_executor(Executor& executor) { send_executor = &executor; }
 
 Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, ChannelKind kind,
                                               TimePoint deadline) {
@@ -143,24 +161,47 @@ void SocketChannel::handle_events(uint32_t events) {
 }
 
 void SocketChannel::send_queued_buffers() {
-  while (is_writable_ && !unsent_.empty()) {
-    boost::container::static_vector<iovec, kMaxBuffersPerSend> buffers;
-    for (size_t index = 0; index < std::min(unsent_.size(), kMaxBuffersPerSend); ++index) {
-      const std::string_view bytes = std::string_view(*unsent_[index]).substr(index == 0 ? sent_offset_ : 0);
-      buffers.push_back({const_cast<char*>(bytes.data()), bytes.size()});
-    }
-    const Socket::Transfer transfer = socket_.send_buffers({buffers.data(), buffers.size()});
-    if (transfer.is_failed()) {
-      fail_transfer(transfer);
-      return;
-    }
-    is_writable_ = transfer.byte_count > 0;
-    unsent_bytes_ -= transfer.byte_count;
-    sent_offset_ += transfer.byte_count;
-    while (!unsent_.empty() && sent_offset_ >= unsent_.front()->size()) {
-      sent_offset_ -= unsent_.front()->size();
-      unsent_.pop_front();
-    }
+  while (is_writable_ && !is_send_offloaded_ && !unsent_.empty()) {
+    // An event during the send sets it again, also if the send has found the socket full before that.
+    is_writable_ = false;
+    if (can_offload_send()) return tasks_.spawn(offload_send());
+    finish_send(send_first_buffers(socket_, unsent_, sent_offset_));
+  }
+}
+
+bool SocketChannel::can_offload_send() {
+  if (send_executor == nullptr || unsent_bytes_ < kMinOffloadedBytes || socket_.uses_tls()) return false;
+  if (offload_socket_) return true;
+  const int descriptor = fcntl(socket_.get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor >= 0) offload_socket_ = std::make_shared<Socket>(FileDescriptor(descriptor));
+  return descriptor >= 0;
+}
+
+Task<> SocketChannel::offload_send() {
+  is_send_offloaded_ = true;
+  const auto end = unsent_.begin() + static_cast<ptrdiff_t>(std::min(unsent_.size(), kMaxBuffersPerSend));
+  const Promise<Transfer> promise;
+  send_executor->post(
+      [result = promise, socket = offload_socket_, messages = std::vector(unsent_.begin(), end),
+       offset = sent_offset_]() mutable { result.set_value(send_first_buffers(*socket, messages, offset)); });
+  Future<Transfer> future = promise.get_future();
+  const Transfer transfer = co_await future;
+  is_send_offloaded_ = false;
+  if (!failure_) finish_send(transfer);
+  send_queued_buffers();
+}
+
+void SocketChannel::finish_send(const Transfer& transfer) {
+  if (transfer.is_failed()) {
+    fail_transfer(transfer);
+    return;
+  }
+  is_writable_ = is_writable_ || transfer.byte_count > 0;
+  unsent_bytes_ -= transfer.byte_count;
+  sent_offset_ += transfer.byte_count;
+  while (!unsent_.empty() && sent_offset_ >= unsent_.front()->size()) {
+    sent_offset_ -= unsent_.front()->size();
+    unsent_.pop_front();
   }
 }
 

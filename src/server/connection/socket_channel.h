@@ -7,6 +7,7 @@
 
 #include "runtime/base/event_loop.h"
 #include "runtime/base/signal.h"
+#include "runtime/base/task_group.h"
 #include "runtime/client/connector.h"
 #include "runtime/net/socket.h"
 #include "runtime/net/transport.h"
@@ -26,6 +27,10 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer = Login(nullptr));
   ~SocketChannel() override;
 
+  // From now on, the calling thread's channels without TLS leave large sends to `executor`, which outlives the thread.
+  // See journal/write-throughput.md.
+  static void set_send_executor(Executor& executor);
+
   // The connecting side's first call: waits for the connection, authenticates and sends REPLICATE. Fails with
   // kPermissionDenied if the peer answers, but one side does not accept the other.
   Task<Status> perform_handshake(const client::Connector& connector, ChannelKind kind, TimePoint deadline);
@@ -40,6 +45,9 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   void handle_events(uint32_t events) override;
   void check_peer_right();
   void send_queued_buffers();
+  [[nodiscard]] bool can_offload_send();
+  Task<> offload_send();
+  void finish_send(const Transfer& transfer);
   // Appends to `buffer` until it has `size` bytes.
   Task<Status> fill_buffer(std::string& buffer, size_t size, Duration idle_timeout);
   // Appends what is available, until `buffer` has `size` bytes.
@@ -58,6 +66,9 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   size_t sent_offset_ = 0;  // In the first buffer.
   size_t unsent_bytes_ = 0;
   bool is_writable_ = true;
+  bool is_send_offloaded_ = false;
+  // A duplicate of `socket_`, because an offloaded send can outlast the channel.
+  std::shared_ptr<Socket> offload_socket_;
 
   // A partly received message survives the cancellation of receive_message().
   std::string header_;
@@ -68,6 +79,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   bool has_peer_shut_down_ = false;
   size_t bytes_since_yield_ = 0;
   InputAwaiter* awaiter_ = nullptr;  // While a receiver is suspended.
+  TaskGroup tasks_;
 };
 
 }  // namespace fstore

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/memory/jemalloc_heap.h"
+#include "server/connection/socket_channel.h"
 
 namespace fstore {
 namespace {
@@ -111,6 +112,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   });
   // Reads wait for its proofs, so it must not wait for the end of another thread's time slice.
   control_loop_.post([] { set_current_thread_slice(kReaderSliceDuration); });
+  control_loop_.post([this] { SocketChannel::set_send_executor(send_loop_); });
+  send_loop_.post([] { set_current_thread_slice(kReaderSliceDuration); });
+  send_loop_.start_thread("send");
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");
@@ -134,7 +138,8 @@ NodeProcess::~NodeProcess() {
   for (std::vector<EventLoop>* loops : {&reader_loops_, &flush_loops_, &compaction_loops_}) {
     for (EventLoop& loop : *loops) loop.stop();
   }
-  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_, &feed_loop_}) {
+  for (EventLoop* loop :
+       {&control_loop_, &send_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_, &feed_loop_}) {
     loop->stop();
   }
   // Their threads complete futures that the node's coroutines wait for, so they end first.

@@ -47,6 +47,7 @@ class NodeProcess {
 
   // Declared first, because everything below posts to them or has timers on them.
   EventLoop control_loop_;
+  EventLoop send_loop_;
   EventLoop fetch_loop_;
   EventLoop adoption_loop_;
   EventLoop checkpoint_loop_;
