@@ -46,6 +46,8 @@ Replies queued in it, and the router took that delay for an overload of the foll
 
 ## Overload
 
+[A later entry](router-overload.md) replaces parts of this section, and of the one on a backlog behind the peers.
+
 Each thread limits its outstanding reads on a node once even the quickest reply of 10 ms was 1.5 ms late. The minimum ignores cold reads and single deep pipelines.
 These steps were tried in virtual time, with eight followers that serve half of the offered load:
 
@@ -120,6 +122,8 @@ their node by one rule. Each stream has a timer instead of two lists that were s
 That removed 380 lines, and the fixes of the same day and the new commands added about 250. `src/router` has about 6,550 lines, against 5,988 in 0.4.0. Checking the commands of a transaction in the router would
 remove another 110, but a denied command would then fail only at `EXEC`, so it was not done. The change also dropped the pool of requests and the reply that was sent from the receive buffer.
 Their cost was not measured by itself; with pipelines of 16 the router still had 1.2 to 1.4 times HAProxy's rate.
+
+A search for duplicated code found almost none. Merging the login of links and probes, the sums of counters and the forwarding of log commands removed 19 lines. It now has about 6,630. No further removal was found that keeps the tested behavior.
 
 ## On an idle machine
 

@@ -46,10 +46,37 @@ at 90% of the capacity. The target now also rises if the peak would cover the re
 | There, reads served per second, of the followers' 20,000 | 26,000 | 20,000 |
 | Twice the capacity of all three nodes, 10 ms away: p99 of answers; median of refusals | 2 to 16 s; 2 to 8 s | 24 to 30 ms; 6 ms |
 
-The cost is that a cold primary is no longer warmed by the excess. The first 0.6 s of an overload still queue, with a p99 of 360 ms, because a stall or a step in the load should fail no read.
+Those figures precede the next section. The cost is that a cold primary is no longer warmed by the excess. The first 0.6 s of an overload still queue, with a p99 of 360 ms, because a stall or a step in the load should fail no read.
 With a store that takes 150 ms or more, the first seconds of an overload lose up to 70% of the throughput while the target rises.
+
+## With real processes
+
+`bench/run.py router-half-fleet --seconds 8` on an idle machine, one run each. The figures are ranges over the seconds from the third after the loss:
+
+| | Served, of the survivors' capacity | p99 of answers, ms | Of refusals |
+| --- | --- | --- | --- |
+| Before | 107% | 133 to 956 | 107 to 232 |
+| With the changes above | 113% | 10.5 to 34 | 0.6 to 26 |
+
+A real primary is not uniformly slow. It had some pages in memory, so its weight settled where a tenth of its reads were late. Each of those took the hedge delay of about 8 ms plus the follower's queue,
+and delayed its connection. That was found with one follower on a busy machine, where the generator's own delay had a p99 of 1.2 to 2.8 ms. One run of six seconds each:
+
+| Change, cumulative | Median, ms | p99 of each second |
+| --- | --- | --- |
+| None | 3.0 to 4.1 | 8.3 to 21 |
+| A late read halves a spare node's weight | 3.2 to 3.4 | 6.2 to 9.1 |
+| All sheddable reads are refused at 1.5 times the limit, not twice | 2.9 to 3.4 | 6.1 to 10.5 |
+| The limit aims at a delay of 0.75 ms, not 1.5 | 2.3 to 2.6 | 5.5 to 7.4 |
+
+Three later runs of similar code had 5.3 to 16 ms, so that machine cannot show whether 5 ms is met. A target of 0.3 ms, or refusing at the limit itself, gained nothing there. Halving for every late read starved
+a quick primary in virtual time, because its first burst is always late. So a burst counts once.
+
+At 4 TB the excess had also saturated the primary's network, and raised the median write from 12 to 929 ms. A backlog without a saturated follower now does not go to the primary. That was tested only in virtual time.
 
 ## Reads that wait for a failover
 
 They delay only the later requests of their own connection, as `ReadsThatWaitForAFailoverDelayNoOtherConnection` checks. The reads behind them used to count as a backlog of their node,
 which lowered its limit for all connections. That wait is now subtracted. The benchmark had `LATEST` on every connection, so its worst second of 570 ms said nothing about the other reads.
+
+With `--options-by-session`, plain reads still waited for up to 680 ms, and some got `BEHIND`. The primary replied to a write before it sent the batch to its followers. If it failed in between, the router had
+delivered a position that no follower had, and every read of that tenant waited for the successor. The primary now sends first. Five failovers at 3,000 writes/s then failed no plain read; before, one of six failed 65.

@@ -68,4 +68,7 @@ offer P-384 first, the load generator too. The server accepts the group of the c
 | `SSL_MODE_NO_AUTO_CHAIN` | No gain: 810 to 870 µs. |
 | **The newest queued handshake starts first** | Chosen. In the order of arrival, an overloaded server works for the clients that are about to time out. |
 
+The gain of that order is not measured. On an idle machine with 32 cores, the generator's own handshakes were the limit in both orders: it sent 12 to 14 s late at 4,000 connections a second with P-384,
+and at 10,000 with X25519. No read failed. With X25519, the reads on open connections had a p99 of 1.2 ms in their worst second. With P-384 they had 3.1 s. That was not examined; those connections may still have been waiting for their own handshakes.
+
 With X25519 the profile is flat: libcrypto has 53% of the thread's samples, the kernel 25% and libssl 8%.
