@@ -1,6 +1,6 @@
 # Review of the tests that changed after 0.4.0
 
-A model that had no part in those changes read every hunk that removes a line from a test, from b3c4af91 to a8cbd76d. A [second review](#the-second-review) covers the later changes, the harness and the fixtures.
+A model that had no part in those changes read every hunk that removes a line from a test, from b3c4af91 to a8cbd76d. A [second review](#the-second-review) covers the later changes, the harness and the fixtures, and a [third](#the-third-review) the last ones.
 
 ## Strictness that was lost
 
@@ -73,3 +73,23 @@ simulation's request generator. The product passes every restored check.
 | The replay of failing seeds was deleted | The seeds were fixed, and their causes got unit tests or the rule above. |
 | With log nodes, the final comparison starts a primary instead of a follower | Only a takeover reads the log nodes. |
 | The memory store lets deletions expire | The suspicion was that this hides late deletions on stores without that expiry. With it turned off, the tests of nodes and replication pass. So do 10,000 simulated runs, half of them without it, but none of those delays a deletion beyond its expiry. |
+
+## The third review
+
+A third model read every hunk in `tests/` that removes or changes a check, from 0e94245a to a9546a0b. It did not make these changes, except that it removed the expected failures of the
+[promise audit](promise-audit-0.5.0.md). No check was weakened without a reason, so none had to be restored.
+
+| Weaker check that stands | What it no longer catches | Why |
+| --- | --- | --- |
+| `test_wrong_wall_clock_expires_no_row` and `test_expiry_clocks.py` expect late expiry while a clock is ahead | Rows that outlive their deadline while the clocks disagree | The manual now says so. They assert the delay, the reported skew and the TTL within 60 s instead of 30 min. |
+| The simulation's flat clock tolerance of 3 s became two that follow the injected errors | Late expiry within the injected error | The early tolerance fell to 2 ms plus the errors under 1.1 s, which `Date` cannot reveal. |
+| Its final check needs only the rows that are due within a minute to be deleted | A row with a deadline that a wrong clock has moved further | Its TTLs are at most 8 s. |
+| A restart moves the simulated monotonic clock in steps of 100 s | Errors that only a step of 1 to 99 s shows | Both directions between nodes remain. |
+| The check of a store outage exempts a follower with twice the overlay limit and an unadopted checkpoint | A refusal by such a follower | The manual names that case. The outage now also begins at a random step of a checkpoint. |
+| The simulation runs up to five times its seeds while a rare branch is missing | A branch that has become up to five times rarer | The first seeds all still run, and each branch is still required. |
+| `DateTrackerTest` and `LogClockTest` allow 100 ms more on each side of `Date` | A wall clock that is wrong by 1.0 to 1.1 s | The expected values are still exact, and the upper bound for deletions has not moved. |
+| The test of a standby's follower looks for one warning instead of any | Other warnings | A busy machine causes them. `fstore status` must still report no problem. |
+| The test of a rolled-back source keeps log nodes off | That case with log nodes | They restore the removed writes, so its premise does not hold. |
+
+`LogClockTest` was rewritten for the range of clocks and has a randomized test now. The memory store's `Date` has whole seconds, like a real one. The library that loses unsynced writes also intercepts
+`io_submit`, so the tests of a power loss cover the log node's asynchronous writes. The other changes follow new signatures, or remove the markers of expected failures.
