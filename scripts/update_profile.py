@@ -32,6 +32,7 @@ WORKLOADS: dict[str, list[dict[str, object]]] = {
         SHOP_READS | {"pipeline": 4, "duration": "8s"},
         SHOP_READS | {"duration": "15s"},
         {"read_rate": 10_000, "duration": "5s"},
+        {"read_rate": 10_000, "latest_percent": 10, "connection_rate": 500, "duration": "5s"},
     ],
     "4GiB": [{"pipeline": 16, "duration": "3s"}, SHOP_READS | {"duration": "2s"}],
 }
