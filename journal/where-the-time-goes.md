@@ -6,6 +6,7 @@
    followers, where does a read's time go, what gives way first at the peak, and is resource use flat for an hour with faults? That takes 13 machines with 86 cores.
 2. The [runs at 4 TB](large-database.md) recorded latencies, but not what the machines did meanwhile, and had no history. Which resource limits each phase, and why are the last machines last?
    That takes the same 242 machines, for about 220 core-hours.
+3. After the changes that the first tables led to: does the router shed an overload at 4 TB as quickly as it does in virtual time, and what have eight followers gained at the peak? That takes both clusters again, for about 190 core-hours.
 
 `bench/run.py timeline` [records and reports](../docs/benchmarking.md#where-the-time-goes) the figures: the kernel's counters of every machine each 2 s, and each node's histograms of what its reads waited for.
 All machines are virtual, with AMD EPYC cores whose speed differs by up to a factor of 2. Their network is a tunnel that uses their own cores. Each row is one run.
