@@ -15,8 +15,9 @@ TenantCounter::~TenantCounter() {
   if (timer_) executor_.cancel_timer(*timer_);
 }
 
-void TenantCounter::count_request(std::string_view tenant, const TenantCounts& counts) {
+void TenantCounter::count_other_tenant(std::string_view tenant, const TenantCounts& counts) {
   const auto [entry, is_new] = increments_.try_emplace(get_tenant_id(tenant));
+  last_entry_ = &entry->second;
   add_counts(entry->second.counts, counts);
   if (!is_new) return;
   entry->second.name = tenant;
@@ -30,6 +31,7 @@ void TenantCounter::count_request(std::string_view tenant, const TenantCounts& c
 
 void TenantCounter::publish_increments() {
   const size_t count = increments_.size();
+  last_entry_ = nullptr;
   consume_increments_(std::exchange(increments_, {}));
   increments_.reserve(count);
 }

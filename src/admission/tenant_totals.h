@@ -45,12 +45,18 @@ class TenantCounter {
   }
 
  private:
-  void count_request(std::string_view tenant, const TenantCounts& counts);
+  // Consecutive requests, such as those of a pipeline, often have the same tenant.
+  void count_request(std::string_view tenant, const TenantCounts& counts) {
+    if (last_entry_ == nullptr || last_entry_->name != tenant) return count_other_tenant(tenant, counts);
+    add_counts(last_entry_->counts, counts);
+  }
+  void count_other_tenant(std::string_view tenant, const TenantCounts& counts);
   void publish_increments();
 
   Executor& executor_;
   Consumer consume_increments_;
   Increments increments_;
+  Entry* last_entry_ = nullptr;  // In `increments_`, or null.
   std::optional<TimerId> timer_;
 };
 
