@@ -56,7 +56,8 @@ They would also need a rule for a hole before an intact frame. Three separate de
 ## The followers' side
 
 **Order.** A batch used to go to the followers after the replies to its writers. If the primary failed in between, every read that named the acknowledged position waited for the takeover, and a router names it for a whole tenant.
-It now goes to all followers first, which delays the replies by one system call for each. The figures above do not include that.
+It now goes to all followers first, which delays the replies by one system call for each, and undoes [an earlier change](write-throughput.md). The figures above do not include that.
+Batches of 32 KiB or more are sent by another thread, so for them the window is only shorter.
 
 **Proofs.** A profile of a follower's control thread, at 2,200 proofs a second, put 36% of its time in sending probes, 14% in waking readers, 10% in applying batches, and most of the rest in 2.5 sleeps per proof.
 So proofs, not batches, are its cost. With `bench/run.py peak` on 768 MiB, at 40,000 reads/s and 20,000 writes/s, for 4 s each. One run of the first row had much steal time and is in parentheses.
