@@ -22,7 +22,7 @@ whatever the server does. The same limit explains the first 7 s of every run at 
 | Fetch | 0.09 | Compressing and inserting what readers admit |
 | Store client, disk writer | 0.07 | |
 
-Accepts and logins were not separated from the readers' other work; none of their functions is near the top of the profile. A p99 of 2 ms needs well under 85% utilization, so a follower would have to be
+Accepts and logins were not separated from the readers' other work; none of their functions is near the top of the profile. A [later attempt](busy-readers.md) counted them. A p99 of 2 ms needs well under 85% utilization, so a follower would have to be
 about a quarter cheaper. No part offers that.
 
 ## Why later runs were worse
