@@ -39,7 +39,9 @@ def find_capacity(system: System) -> Phases:
     passed_rate = failed_rate = 0
     rate: int | None = first_rate
     while rate:
-        steps[rate] = measure_workload(system, {"read-rate": rate}) | {"offered_reads_per_s": rate}
+        seconds = (rate != first_rate and system.settings.step_seconds) or system.settings.seconds
+        options = {"read-rate": rate, "duration": f"{seconds}s"}
+        steps[rate] = measure_workload(system, options) | {"offered_reads_per_s": rate}
         if rate == first_rate:
             yield "shop", steps[rate]
         else:
@@ -53,6 +55,7 @@ def find_capacity(system: System) -> Phases:
 def add_rate_options(parser: argparse.ArgumentParser) -> None:
     add_option(parser, "--first-rate", 40_000, "reads/s at which the search starts")
     add_option(parser, "--max-rate", 1_000_000, "reads/s at which it ends")
+    add_option(parser, "--step-seconds", 0, "length of each measurement after the first; 0 is --seconds")
 
 
 CAPACITY = Scenario(
