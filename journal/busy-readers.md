@@ -30,7 +30,8 @@ A saturated reader polled once per four requests, and sent 2.1 times per pipelin
 The benchmark's tables are named like `bench:00000001:4`, so **all its merchants are one tenant**, whatever `--merchant-tenants` promised. A flow may do 128 KiB of work per round unless it has been the only one
 for a second. But each new connection starts as a flow of its own, and a long input or read is in the tenant's bulk flow, so that exemption never applied. This holds for every database with one tenant.
 
-Now the exemption goes by tenant. A sole tenant queues only its bulk flow, which gets half of each round. The price is that a second tenant's first request can wait for one long round.
+Commit 36f4623e let the exemption go by tenant. A sole tenant queued only its bulk flow, which got half of each round. The price was that a second tenant's first request could wait for one long round.
+**It was reverted.** It gained nothing at the peak, and could not help a shop with a tenant for each merchant, so it would mainly have flattered the benchmark.
 
 | Closed loop | Before | After |
 | --- | --- | --- |

@@ -6,8 +6,8 @@
 namespace fstore {
 namespace {
 
-// A flow or tenant that has been the only one for this long is spared the cost of queueing.
-constexpr Duration kSoleIdTime = 1s;
+// A flow that has been the only one for this long has nobody to yield to, and is spared the cost of queueing.
+constexpr Duration kSoleFlowTime = 1s;
 
 RequestContext make_context(CpuFlow flow) {
   return {.priority = Priority::kRead, .tenant = flow.id, .weight = flow.weight};
@@ -21,11 +21,6 @@ void TurnScheduler::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
   scheduler_.schedule_dispatch();
 }
 
-void TurnScheduler::SoleIdDetector::record_id(TenantId id, TimePoint now) {
-  if (std::exchange(last_id_, id) != id) change_time_ = now;
-  has_sole_id_ = now - change_time_ > kSoleIdTime;
-}
-
 TurnScheduler::~TurnScheduler() {
   if (timer_) executor_.cancel_timer(*timer_);
 }
@@ -36,17 +31,17 @@ void TurnScheduler::start_round() {
 }
 
 bool TurnScheduler::can_run_now(CpuFlow flow) const {
-  if (is_unrestricted(flow)) return true;
+  if (is_sole_flow(flow)) return true;
   return tags_[flow.id % tags_.size()] < virtual_time_ + kTurnBytes && !has_queued_turn(flow.id);
 }
 
 void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) {
   record_work(work_bytes);
-  if (flow.tenant != kNoTenant) {
-    flow_ids_.record_id(flow.id, now);
-    tenants_.record_id(flow.tenant, now);
+  if (flow.has_table) {
+    if (std::exchange(last_flow_id_, flow.id) != flow.id) flow_change_time_ = now;
+    has_sole_flow_ = now - flow_change_time_ > kSoleFlowTime;
   }
-  if (!is_unrestricted(flow)) {
+  if (!is_sole_flow(flow)) {
     uint64_t& tag = tags_[flow.id % tags_.size()];
     tag = std::max(tag, virtual_time_) + static_cast<uint64_t>(static_cast<float>(work_bytes) / flow.weight);
     max_tag_ = std::max(max_tag_, tag);
@@ -54,18 +49,17 @@ void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) 
   if (queue_.is_empty() || !queue_.is_over_share(Priority::kRead, flow.id)) return;
   queue_.charge_cost(make_context(flow), work_bytes);
   // A read whose pages have arrived finishes without a turn. Its flow then starts fewer others.
-  if (!is_dispatching_ && !is_unrestricted(flow) && has_queued_turn(flow.id)) dispatch_debt_bytes_ += work_bytes;
+  if (!is_dispatching_ && !is_sole_flow(flow) && has_queued_turn(flow.id)) dispatch_debt_bytes_ += work_bytes;
 }
 
 void TurnScheduler::schedule_dispatch() {
   if (!timer_) timer_ = executor_.start_timer(kDistantPast, [this] { dispatch_turns(); });
 }
 
-// The queued flows get a turn each, like the others, but together no more than half of a round. The flows of a sole
-// tenant get that half, since its short reads have no limit.
+// The queued flows get a turn each, like the others, but together no more than half of a round.
 void TurnScheduler::dispatch_turns() {
-  const size_t max_bytes = tenants_.has_sole_id() ? SIZE_MAX : queue_.get_waiting_tenant_count() * kTurnBytes;
-  const size_t budget_bytes = std::max(kTurnBytes, std::min(max_bytes, previous_inline_work_bytes_));
+  const size_t budget_bytes =
+      std::max(kTurnBytes, std::min(queue_.get_waiting_tenant_count() * kTurnBytes, previous_inline_work_bytes_));
   const size_t start_bytes = round_work_bytes_;
   const auto get_used_bytes = [&] { return dispatch_debt_bytes_ + round_work_bytes_ - start_bytes; };
   const TimePoint now = executor_.get_time();

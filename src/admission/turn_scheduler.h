@@ -18,20 +18,18 @@ inline constexpr size_t kTurnOverheadBytes = 8 * kKiB;
 struct CpuFlow {
   TenantId id = kNoTenant;
   float weight = 1;
-  TenantId tenant = id;       // Of the turn's first request. kNoTenant for commands such as INFO and PING.
+  bool has_table = true;      // False for commands such as INFO and PING.
   bool is_sheddable = false;  // It then queues even alone, which batches its system calls.
 };
 
 // A tenant's long pipelines and long reads are a flow of their own, so that its short reads do not queue behind them.
 inline TenantId get_bulk_flow_id(TenantId tenant) { return ~tenant; }
-inline CpuFlow make_bulk_flow(TenantId tenant, float weight) { return {get_bulk_flow_id(tenant), weight, tenant}; }
 
 // A round is one iteration of the thread's event loop. In each, a flow may do kTurnBytes of work at once. Its further
 // turns wait in a FairQueue, which runs for a bounded time between two polls. So a flow within its share waits for at
 // most one round, and a round stays short however many connections a tenant has.
 //
-// A thread with spare time does none of this: work is attributed to flows only once a round has become long. And short
-// rounds batch few system calls, so the only tenant of a thread queues just its bulk flow.
+// A thread with spare time does none of this: work is attributed to flows only once a round has become long.
 class TurnScheduler {
  public:
   class [[nodiscard]] Awaiter : private FairQueue::Entry {
@@ -77,23 +75,9 @@ class TurnScheduler {
   [[nodiscard]] QueueStatistics get_statistics() const { return queue_.get_statistics(); }
 
  private:
-  // Detects that all recent turns have had the same id.
-  class SoleIdDetector {
-   public:
-    void record_id(TenantId id, TimePoint now);
-    [[nodiscard]] bool has_sole_id() const { return has_sole_id_; }
-    [[nodiscard]] bool is_sole_id(TenantId id) const { return has_sole_id_ && id == last_id_; }
-
-   private:
-    TenantId last_id_ = kNoTenant;
-    TimePoint change_time_ = kDistantPast;
-    bool has_sole_id_ = false;
-  };
-
-  // True if `flow` has nobody to yield to.
-  [[nodiscard]] bool is_unrestricted(CpuFlow flow) const {
-    return !flow.is_sheddable && (flow_ids_.is_sole_id(flow.id) ||
-                                  (tenants_.is_sole_id(flow.tenant) && flow.id != get_bulk_flow_id(flow.tenant)));
+  // True if no other flow has used a table lately, so that `flow` has nobody to yield to.
+  [[nodiscard]] bool is_sole_flow(CpuFlow flow) const {
+    return has_sole_flow_ && flow.id == last_flow_id_ && !flow.is_sheddable;
   }
   void schedule_dispatch();
   void dispatch_turns();
@@ -105,11 +89,12 @@ class TurnScheduler {
   FairQueue queue_;
   // When each flow will have earned the work that it has done. Flows that collide are only queued sooner.
   std::array<uint64_t, 512> tags_{};
-  SoleIdDetector flow_ids_;
-  SoleIdDetector tenants_;
+  TenantId last_flow_id_ = kNoTenant;
+  TimePoint flow_change_time_ = kDistantPast;
   size_t queued_work_bytes_ = 0;           // The part of round_work_bytes_ that was done by dispatch_turns().
   size_t previous_inline_work_bytes_ = 0;  // The rest, in the previous round.
   size_t dispatch_debt_bytes_ = 0;         // By how much earlier rounds have exceeded the queue's budget.
+  bool has_sole_flow_ = false;
   bool is_dispatching_ = false;
   std::optional<TimerId> timer_;
 };

@@ -63,25 +63,11 @@ TEST_F(TurnSchedulerTest, AFlowIsUnrestrictedWhileNoOtherUsesATable) {
   add_connections(1, {7}, kTurnBytes);
   const TimePoint now = get_current_time();
   turns_.record_work(kTurnBytes, {7}, now);
-  turns_.record_work(kKiB, {.id = 8, .tenant = kNoTenant}, now + 2s);
+  turns_.record_work(kKiB, {.id = 8, .has_table = false}, now + 2s);
   turns_.record_work(kTurnBytes, {7}, now + 2s);
   EXPECT_TRUE(turns_.can_run_now({7}));
   EXPECT_FALSE(turns_.can_run_now({.id = 7, .is_sheddable = true}));
   turns_.record_work(kKiB, {8}, now + 2s);
-  EXPECT_FALSE(turns_.can_run_now({7}));
-}
-
-TEST_F(TurnSchedulerTest, ASoleTenantQueuesOnlyItsBulkFlow) {
-  const CpuFlow new_connection{.id = 100, .tenant = 7};
-  const CpuFlow bulk_flow = make_bulk_flow(7, 1);
-  const TimePoint now = get_current_time();
-  turns_.record_work(kKiB, {7}, now);
-  for (const CpuFlow flow : {CpuFlow{7}, new_connection, bulk_flow}) turns_.record_work(kTurnBytes, flow, now + 2s);
-  EXPECT_TRUE(turns_.can_run_now({7}));
-  EXPECT_TRUE(turns_.can_run_now(new_connection));
-  EXPECT_FALSE(turns_.can_run_now(bulk_flow));
-  turns_.record_work(kKiB, {.id = 101, .tenant = 8}, now + 2s);
-  turns_.record_work(kTurnBytes, {7}, now + 2s);
   EXPECT_FALSE(turns_.can_run_now({7}));
 }
 

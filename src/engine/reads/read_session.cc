@@ -191,7 +191,7 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
                                                                TimePoint start_time) {
   const TimePoint arrival_time = read.get_request().arrival_time;
   FailedWait& failed_fetch = failed_waits_[static_cast<size_t>(Refusal::kUnavailable)];
-  const CpuFlow flow = make_bulk_flow(read.get_context().tenant, read.get_context().weight);
+  const CpuFlow flow{get_bulk_flow_id(read.get_context().tenant), read.get_context().weight};
   for (size_t progress_counter = 0;;) {
     const Progress progress = read.advance(owner);
     if (progress == Progress::kNoTable) co_return std::nullopt;

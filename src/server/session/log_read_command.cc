@@ -142,7 +142,7 @@ class LogRead {
         !co_await memory_.wait_to_grow(remaining_bytes, owner, start_time_, get_current_time() + kMemoryTimeout)) {
       co_return false;
     }
-    const CpuFlow flow = make_bulk_flow(tenant, worker_.tenants.get_settings(tenant).weight);
+    const CpuFlow flow{get_bulk_flow_id(tenant), worker_.tenants.get_settings(tenant).weight};
     byte_counts_.assign(prefixes_.size(), 0);
     std::string& output = reply_.get_tail();
     ReplyWriter writer(output, session_.protocol);

@@ -8,7 +8,8 @@ namespace {
 // About a dozen gets.
 constexpr size_t kMinBulkInputBytes = 768;
 constexpr uint32_t kMixedTurnCount = 16;
-constexpr float kMixedOverloadWeight = 100;  // That flow stands for many connections.
+constexpr CpuFlow kMixedOverloadFlow{
+    .id = kNoTenant, .weight = 100, .is_sheddable = true};  // It stands for many connections.
 
 // A wrong mark must end, because a closed-loop client answers each refusal with a new request. A second one lasts
 // longer.
@@ -48,15 +49,12 @@ CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions&
                                       const Turn& turn) {
   note_tenant(request, permissions);
   const TenantId tenant = last_tenant_;
-  if (tenant == kNoTenant) return {.id = client_, .tenant = kNoTenant};
+  if (tenant == kNoTenant) return {.id = client_, .has_table = false};
   // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
-  if (mixed_turn_count_ > 0 && turn.is_sheddable)
-    return {.id = kNoTenant, .weight = kMixedOverloadWeight, .tenant = tenant, .is_sheddable = true};
-  if (mixed_turn_count_ > 0) return {.id = client_, .tenant = tenant};
+  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : CpuFlow{client_};
   const bool is_bulk = input_bytes >= kMinBulkInputBytes && !turn.is_sheddable;
   return {.id = is_bulk ? get_bulk_flow_id(tenant) : tenant,
           .weight = worker_.tenants.get_settings(tenant).weight,
-          .tenant = tenant,
           .is_sheddable = turn.is_sheddable};
 }
 
