@@ -103,6 +103,16 @@ raised the device reads per read from 0.44 to 0.8, so the question is open there
 A connection's writes keep their order, so one that waits for a page delays the later ones of that connection, and no others. Their conditions were prefetched, but only by one level of the tree, and a full cache did not
 keep the page. A prefetch now continues until it has the result, and remembers that instead of the pages, so it holds no memory while it waits.
 
+That still collapsed under a backlog. A prefetch that found its memory taken gave up for good, so the rest of the backlog read its rows one by one, and kept growing. A write that has to read its own row now starts
+those of the next 64 again. In a test with 600 pipelined conditions, a store that takes 20 ms and little memory, they need under 1 s; before, the last ones timed out after 9.5 s.
+
+`bench/run.py cas-write-rate --data-mib 4096 --merchants 4 --memory-mib 1024 --seconds 18`, on a machine with a load of 75 to 100, where any pause starts such a backlog. One run each:
+
+| Offered rows/s | Without the restart: accepted; median of each 3 s | With it |
+| --- | --- | --- |
+| 40,000 | 27,000 to 52,000; 121 to 944 ms | 40,000; 0.9 to 3.1 ms |
+| 50,000 | 37,000 to 51,000; rising from 0.9 to 2.7 s | 50,000; 7 to 69 ms |
+
 ## Wrong guesses
 
 - I first let the flush threads yield every 0.3 ms, like the compaction threads. Beside a reader that never sleeps, that leaves a thread about 7% of a CPU, and checkpoints need the quarter that they had.
