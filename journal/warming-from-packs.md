@@ -1,10 +1,11 @@
 # Warming from the new packs
 
+**This gained in the model, lost on real followers, and was reverted.** The code is in commit 615e939a.
+
 **Problem.** At the [peak](peak-workload.md), a follower made 0.595 device reads per read, against 0.432 without writes. Its adoption thread rebuilt the runs of most of the 16,000 tables in every second,
 and the warm thread fetched those whose inputs had been evicted.
 
 Counts are from `device_reads --peak --cache-mib 104 --aging-seconds 60 --seconds 120 --report-seconds 40`, in its last interval. They are deterministic. Its CPU times come from a busy machine, and vary by about a tenth.
-`--rebuild` turns the copying off.
 
 ## Where the reads and the memory go
 
@@ -37,7 +38,7 @@ with an eighth of the rows in runs, 93% of the scans of 20 rows have one there.
 ## The packs are in memory anyway
 
 Rebuilding was [designed](warm-handover.md) to save downloads. But a follower with a disk cache downloads every new pack, and holds it in memory until it is written. That pack has each page with its LZ4 block, which is
-the form that a full cache stores. So the adoption now keeps those packs, and verifies and copies the pages. It needs no input page, no rows from the memtable, and no compression.
+the form that a full cache stores. So the adoption kept those packs, and verified and copied the pages. It needs no input page, no rows from the memtable, and no compression.
 
 | Cumulative | Device reads per read | Adoption, µs per read |
 | --- | --- | --- |
@@ -54,10 +55,26 @@ One hit on a run's leaf used to make every leaf hot that its rows were scattered
 
 So the leaves of runs earn their memory: a scan needs one of a few, against two or three of a hundred in the base.
 
-## Costs and limits
+## Real followers
 
-- The adoption holds up to 128 MiB of packs for about half a second, which the memory cache lends. Most of them were in memory at one time before too, while they waited for the disk. Pages beyond that are rebuilt.
-- A node that owns all packs waits up to 250 ms for them, and paces the rest of the phase over less time. On profile `s3` it waited 57 ms at a quarter of the peak's scale. Pages of later packs are rebuilt.
-- A node that shares the packs with its peers does not wait, and copies only from those that it happens to have.
+The adoption held up to 128 MiB of packs, which the memory cache lent. A node that owns all packs waited up to 250 ms for them, and rebuilt the pages of later ones.
 
-**The ratio to a follower without writes is 1.30, and the goal of 1.25 is missed in this model.** Runs still take 30 of its 104 MiB.
+`bench/run.py peak --systems fstore --paths direct --followers 1 --keep-data --aging-seconds 40 --warmup-seconds 40 --seconds 15 --bench-option read-rate=50000`, on an idle machine with 32 cores, with at most 0.3% steal time.
+The runs alternated on one database. The second binary also had the changes of the [primary](write-throughput.md#the-limits) from the same day.
+
+| | Rebuilding | Copying |
+| --- | --- | --- |
+| Device reads per read, with those of the primary's merges | 0.805; 0.832; 0.844 | **0.897; 0.871; 0.933** |
+| Read p99, ms | 76; 193; 94 | **146; 260; 480** |
+| Reads a second that needed the disk | 26,400; 26,400; 27,000 | 26,200; 26,800; 26,800 |
+| Cores of the adoption thread | 0.22 | 0.17 |
+| Cores of the follower | 3.78 to 3.80 | 3.72 to 3.75 |
+| Mean first phase, ms | 877 to 895 | 856 to 872 |
+
+The cause was not isolated. As many reads needed the disk, but each needed more pages, which points to runs that were not warmed. The model has unlimited time and a cache of a fixed size, and the real follower has neither:
+
+- Its first phase exceeds the [750 ms](adoption-lag.md#the-bound) after which warming stops, with either design. Waiting for the packs uses up to a third of that time.
+- The packs that it holds come out of the cache.
+
+**So the deadline probably matters more than the method.** With rebuilding, too, the real follower makes 0.8 device reads per read where the model makes 0.6, and each run that is not warmed costs about four. The next attempt should
+first count `adoptions_partly_warmed_total` and the skipped pages at the peak. It should then warm the tables that are read most first, since the deadline now cuts off tables by their id.

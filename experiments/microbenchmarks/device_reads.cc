@@ -34,7 +34,6 @@ struct Settings {
   size_t measured_seconds = 300;
   size_t report_seconds = 60;
   bool has_random_keys = false;
-  bool rebuilds_pages = false;
 };
 
 void set_peak_rates(bench::Options& workload) {
@@ -66,18 +65,7 @@ class CountingDisk final : public CacheSource, public RangeReader, public PageSi
     changes_.table = table;
     return std::exchange(changes_, {});
   }
-  // The packs of the current checkpoint.
-  [[nodiscard]] std::shared_ptr<NewPacks> collect_new_packs() const {
-    std::map<PackId, std::string> contents;
-    for (auto page = pages_.lower_bound(Location(finished_pack_count_ + 1, 0)); page != pages_.end(); ++page) {
-      contents[page->first.first] += page->second;
-    }
-    auto packs = std::make_shared<NewPacks>();
-    for (auto& [pack, bytes] : contents) packs->add_pack(pack, share_bytes(std::move(bytes)), SIZE_MAX);
-    return packs;
-  }
   void finish_checkpoint() {
-    finished_pack_count_ = pack_count_;
     pack_ends_ = {};
     for (const Location& location : std::exchange(released_pages_, {})) pages_.erase(location);
   }
@@ -116,7 +104,6 @@ class CountingDisk final : public CacheSource, public RangeReader, public PageSi
   std::string range_bytes_;
   std::array<std::pair<PackId, uint32_t>, 2> pack_ends_{};  // By PageLifetime.
   PackId pack_count_ = 0;
-  PackId finished_pack_count_ = 0;
   uint64_t next_page_id_ = uint64_t{1} << 60;
   TablePages changes_;
   std::string buffer_;
@@ -200,9 +187,8 @@ class FollowerModel {
       pages.tables.push_back(disk_.take_changes(table));
     }
     if (cache_) {
-      const std::shared_ptr<NewPacks> packs = settings_.rebuilds_pages ? nullptr : disk_.collect_new_packs();
-      adoption_time_ += measure_cpu_time(
-          [&] { primary_.scheduler.run_task(primary_.executor, warm_checkpoint(manifest, pages, packs)); });
+      adoption_time_ +=
+          measure_cpu_time([&] { primary_.scheduler.run_task(primary_.executor, warm_checkpoint(manifest, pages)); });
     }
     for (CatalogEntry& entry : manifest.tables) {
       snapshot_.handles.insert_or_assign(entry.id, new TableHandle(std::move(entry.descriptor)));
@@ -222,9 +208,8 @@ class FollowerModel {
     return update.write_pages(disk_);
   }
 
-  Task<> warm_checkpoint(const Manifest& manifest, const PageList& pages, std::shared_ptr<NewPacks> packs) {
+  Task<> warm_checkpoint(const Manifest& manifest, const PageList& pages) {
     CheckpointWarmer warmer(snapshot_, *fetcher_);
-    warmer.set_packs(std::move(packs));
     Catalog changes{.checkpoint = snapshot_.checkpoint};
     co_await warmer.rebuild_pages(changes, manifest, pages, {});
     changes.apply_manifest(manifest);
@@ -340,7 +325,6 @@ int main(int argc, char** argv) try {
   app.add_option("--hot-set-seconds", hot_set_seconds, "Move the hot set this often; 0 is never");
   app.add_flag("--random-values", has_random_values);
   app.add_flag("--random-keys", settings.has_random_keys);
-  app.add_flag("--rebuild", settings.rebuilds_pages, "Rebuild new pages, as a node that does not get their packs");
   CLI11_PARSE(app, argc, argv);
   workload.data_size = data_mib * fstore::kMiB;
   workload.hot_set_period = std::chrono::seconds(hot_set_seconds);

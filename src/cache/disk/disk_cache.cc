@@ -72,14 +72,6 @@ DiskState DiskCache::get_state() const {
   return filler_.is_refusing() ? DiskState::kRefusing : DiskState::kAccepting;
 }
 
-std::shared_ptr<NewPacks> DiskCache::collect_new_packs() {
-  auto packs = std::make_shared<NewPacks>();
-  executor_.post([this, weak_packs = std::weak_ptr(packs)] { filler_.collect_new_packs(weak_packs); });
-  return packs;
-}
-
-bool DiskCache::owns_all_packs() const { return index_.get_totals().owned_bytes >= index_.get_totals().live_bytes; }
-
 void DiskCache::stage_packs(std::vector<PackUsage> packs) {
   executor_.post([this, packs = std::move(packs)] {
     tracker_.stage_packs(packs);

@@ -46,11 +46,6 @@ class DiskCache {
   // Removes the packs that were released until `max_release_time`, and overwrites the blocks of all removed packs.
   Task<Status> erase_released_packs(TimePoint max_release_time);
 
-  // Keeps the packs of the next add_checkpoints() in the result, for as long as the caller holds it.
-  std::shared_ptr<NewPacks> collect_new_packs();
-  // False if the node shares the database's packs with its peers.
-  [[nodiscard]] bool owns_all_packs() const;
-
   // The packs that an import has uploaded so far, and the end of its lease.
   void stage_packs(std::vector<PackUsage> packs);
   void release_staged_packs(LeaseId import);

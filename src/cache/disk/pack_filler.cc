@@ -293,15 +293,12 @@ Task<Status> PackFiller::copy_pack(PackFetch fetch, PackFile::Allocation allocat
     co_return tl::unexpected(bytes.error());
   }
   if (const auto entry = retries_.find(fetch.pack); entry != retries_.end()) entry->second.awaits_store = false;
-  const PackState state = index_.find_pack(fetch.pack).value_or(PackState());
-  if (const auto packs = collected_packs_.lock(); packs && state.use == Use::kNew) {
-    packs->add_pack(fetch.pack, *bytes, options_.buffer_bytes);
-  }
   index_.set_buffer(fetch.pack, *bytes);
   changed_.notify_all();
   // Reads of a pack that no disk has go to the store, which is slower than a busy device. Overdue packs can arrive
   // faster than the pacer's lowest rate, and the disk would then never catch up.
-  const bool is_paced = !fetch.is_urgent && !overdue_packs_.contains(fetch.pack) && state.role == PackRole::kOwner;
+  const bool is_paced = !fetch.is_urgent && !overdue_packs_.contains(fetch.pack) &&
+                        index_.find_pack(fetch.pack).value_or(PackState()).role == PackRole::kOwner;
   const Status status = co_await file_.write_pack(fetch.pack, allocation, std::move(*bytes), is_paced);
   if (!status) {
     health_.report_error(status.error());

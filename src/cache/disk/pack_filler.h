@@ -5,7 +5,6 @@
 #include <set>
 #include <vector>
 
-#include "cache/disk/new_packs.h"
 #include "cache/disk/pack_ranking.h"
 #include "cache/disk/pack_tracker.h"
 #include "runtime/base/backoff.h"
@@ -39,8 +38,6 @@ class PackFiller {
   // Completes when the new packs are in memory or on the disk, or the disk cannot take them in time. Fails if the store
   // does not deliver one.
   Task<Status> wait_for_new_packs();
-  // Adds the new packs that arrive from now on to `packs`, up to FillOptions::buffer_bytes.
-  void collect_new_packs(std::weak_ptr<NewPacks> packs) { collected_packs_ = std::move(packs); }
   // See DiskState::kRefusing.
   [[nodiscard]] bool is_refusing() const;
 
@@ -97,7 +94,6 @@ class PackFiller {
   bool is_catching_up_ = false;  // The first backfills are urgent.
   std::optional<Error> new_pack_error_;
   std::set<PackId> overdue_packs_;  // Were new, until an adoption stopped waiting for them.
-  std::weak_ptr<NewPacks> collected_packs_;
   std::map<PackId, Retry> retries_;
   Retry backfill_retry_;  // After a failed copy, backfills run one at a time until any copy succeeds.
 

@@ -24,8 +24,6 @@ constexpr int kLastAttemptDivisor = 5;
 // For the pages that a disk holds. The rest of an adoption then fits into a checkpoint interval of a second, so a node
 // that its readers saturate does not fall behind. See journal/adoption-lag.md.
 constexpr Duration kDiskWarmingTimeout = 750ms;
-// Copying pages from the new packs takes half the CPU time of rebuilding them, so it is worth this delay.
-constexpr Duration kPackWaitTimeout = kDiskWarmingTimeout / 3;
 constexpr int kRowUpdatePeriodDivisor = 8;
 constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kDiskOpenTimeout = 2s;
@@ -198,26 +196,21 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
 
 Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,
                                        Catalog& changes, CheckpointWarmer& warmer, TimePoint deadline) const {
-  if (disk_ != nullptr) warmer.set_packs(disk_->collect_new_packs());
   // The second half of the time remains for fetching the pages elsewhere.
   Future<Status> filled = tiers_.add_checkpoints(changes.checkpoint.id, collect_pack_changes(manifests),
                                                  get_current_time() + (deadline - get_current_time()) / 2);
-  const TimePoint start_time = get_current_time();
-  if (disk_ != nullptr && disk_->owns_all_packs()) co_await filled.wait_until_ready(start_time + kPackWaitTimeout);
-  const Duration wait_duration = get_current_time() - start_time;
-  const Duration rebuilding_period = pacing_period_ - std::min(wait_duration, pacing_period_ / 2);
   for (Future<Result<PageList>>& page_list : page_lists) {
     const Result<PageList> pages = co_await page_list;
     if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
     // Such an overlay has taken the cache's memory, and only the adoption returns it.
     if (pages && !is_overlay_over_limit())
-      co_await warmer.rebuild_pages(changes, manifests.front(), *pages, rebuilding_period);
+      co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
     changes.apply_manifest(std::move(manifests.front()));
     manifests = manifests.subspan(1);
   }
   const TimePoint wait_start_time = get_current_time();
   FSTORE_CO_RETURN_IF_ERROR(co_await filled);
-  engine_.get_background_times().pack_wait.record_duration(wait_duration + (get_current_time() - wait_start_time));
+  engine_.get_background_times().pack_wait.record_duration(get_current_time() - wait_start_time);
   co_return co_await warmer.fetch_remaining_pages(changes, deadline, pacing_period_);
 }
 

@@ -39,7 +39,7 @@ class RebuildSink final : public PageSink {
  private:
   bool has_hot_row(PageView leaf) {
     if (!hot_keys_) hot_keys_.emplace(replaced_pages_, loader_);
-    return hot_keys_->count_bytes(leaf.get_key(0), std::string(leaf.get_key(leaf.get_entry_count() - 1)) + '\0') > 0;
+    return hot_keys_->intersects_range(leaf.get_key(0), std::string(leaf.get_key(leaf.get_entry_count() - 1)) + '\0');
   }
 
   std::span<const PageReference> expected_pages_;
@@ -86,9 +86,7 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
       continue;
     }
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
-    if (new_page_fetcher_.has_packs(table.updated)) {
-      if (!is_merge) copy_run(table.updated);
-    } else if (std::ranges::any_of(table.updated, is_missing)) {
+    if (std::ranges::any_of(table.updated, is_missing)) {
       rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
                     collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
     }
@@ -101,22 +99,12 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
       free_bytes_ -= std::min(free_bytes_, missing_bytes);
       std::ranges::copy_if(table.updated, std::back_inserter(remaining_pages_), is_missing);
     }
-    if (!table.relocated.empty()) add_relocated_pages(table);
-  }
-}
-
-void CheckpointWarmer::copy_run(std::span<const PageReference> pages) {
-  for (const PageReference& page : pages) {
-    if (!cache_.contains_page(page.key)) new_page_fetcher_.copy_page(page, Admission::kEncoded);
-  }
-}
-
-void CheckpointWarmer::add_relocated_pages(const TablePages& pages) {
-  const auto is_local = [&](const PageKey& key) { return cache_.contains_page(key); };
-  const bool needs_pages = free_bytes_ > 0 || std::ranges::any_of(pages.obsolete, is_local);
-  for (const PageReference& page : pages.relocated) {
-    new_pages_.insert(page.key);
-    if (needs_pages && !is_local(page.key)) remaining_pages_.push_back(page);
+    if (table.relocated.empty()) continue;
+    for (const PageReference& page : table.relocated) new_pages_.insert(page.key);
+    const auto is_local = [&](const PageKey& key) { return cache_.contains_page(key); };
+    if (free_bytes_ > 0 || std::ranges::any_of(table.obsolete, is_local)) {
+      std::ranges::copy_if(table.relocated, std::back_inserter(remaining_pages_), is_missing);
+    }
   }
 }
 
@@ -150,9 +138,7 @@ Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, Tim
   Future<Status> fetched =
       tasks.spawn(new_page_fetcher_.warm_pages(std::move(remaining_pages_), Admission::kEncoded, deadline));
   const Status merges_warmed = co_await warm_merged_tables(changes, deadline, pacing_period / kMergePeriodDivisor);
-  const Status status = co_await fetched;
-  new_page_fetcher_.set_packs(nullptr);
-  FSTORE_CO_RETURN_IF_ERROR(status);
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
   co_return merges_warmed;
 }
 

@@ -12,10 +12,7 @@ namespace fstore {
 
 // Puts the pages of new checkpoints into the cache before they are adopted, so that no warm row becomes cold.
 //
-// A node whose disk cache fetches the new packs takes the pages from those, while they are still in memory. That needs
-// no input and no compression. See journal/warming-from-packs.md.
-//
-// Otherwise the node has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
+// The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
 // repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
 // in memory it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
 // selects. In a full cache, a page is encoded at once if one that it replaces was encoded or evicted. It repeats a
@@ -26,8 +23,6 @@ class CheckpointWarmer {
   // holds are warmed only until `disk_deadline`.
   CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher, TimePoint disk_deadline = kNoDeadline);
 
-  // The warmer uses `packs` until fetch_remaining_pages() returns.
-  void set_packs(std::shared_ptr<const NewPacks> packs) { new_page_fetcher_.set_packs(std::move(packs)); }
   // Called for consecutive checkpoints. `earlier_changes` is the union of the manifests between the snapshot's
   // checkpoint and that of `manifest`, exclusive.
   Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
@@ -39,8 +34,6 @@ class CheckpointWarmer {
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
-  void copy_run(std::span<const PageReference> pages);
-  void add_relocated_pages(const TablePages& pages);
   void add_merge_step(const TableDescriptor& old_table, const TablePages& pages);
   void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
                      bool is_merge);

@@ -9,21 +9,17 @@
 
 namespace fstore {
 
-// The keys in those of some pages that readers have hit.
+// The keys in those of some pages that readers have hit. A new leaf counts as hot if it holds one of them.
 class HotKeys {
  public:
   // `loader` is in Mode::kBackground, and outlives this object.
   HotKeys(std::span<const PageKey> pages, PageLoader& loader);
 
-  // The stored size of their rows in a range. `end_key` is exclusive.
-  [[nodiscard]] size_t count_bytes(std::string_view first_key, std::optional<std::string_view> end_key) const;
+  // `end_key` is exclusive.
+  [[nodiscard]] bool intersects_range(std::string_view first_key, std::optional<std::string_view> end_key) const;
 
  private:
-  struct Entry {
-    std::string_view key;  // It points into one of the loader's pages.
-    size_t row_bytes;
-  };
-  std::vector<Entry> entries_;  // Sorted by key.
+  std::vector<std::string_view> keys_;  // Sorted. They point into the loader's pages.
 };
 
 }  // namespace fstore

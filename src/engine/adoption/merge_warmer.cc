@@ -10,9 +10,6 @@ namespace {
 
 using Admission = PageCache::Admission;
 
-// An optional leaf is hot if over this fraction of it comes from hot leaves. Otherwise one hit on a run's leaf would
-// make every leaf hot that its rows are scattered over.
-constexpr size_t kMinHotShareDivisor = 2;
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
 
 }  // namespace
@@ -129,11 +126,9 @@ Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSub
 void MergeWarmer::warm_leaf(const MergedTable& table, const TreeNode& leaf, const HotKeys& hot_keys,
                             Admission hot_admission, PageLoader& loader) {
   const PageReference& reference = leaf.subtree.page;
+  const bool is_hot = hot_keys.intersects_range(leaf.lower_key, leaf.upper_key);
   const bool is_optional = cache_.get_free_bytes() == 0 && !loader.needs_store(reference);
-  const size_t hot_bytes = hot_keys.count_bytes(leaf.lower_key, leaf.upper_key);
-  const bool is_hot = hot_bytes > (is_optional ? reference.get_plain_length() / kMinHotShareDivisor : 0);
   if ((is_optional && !is_hot) || cache_.contains_page(reference.key)) return;
-  if (fetcher_.copy_page(reference, is_hot ? Admission::kEncoded : Admission::kProbation)) return;
   const LocalRows target = collect_local_rows(table.old_trees.target, false, leaf, loader);
   if (is_optional && !target.is_complete) return;
   const std::span<const Row> logged_rows = leaf.select_rows(table.logged_rows);

@@ -30,8 +30,8 @@ struct MergedTable {
 // source. A leaf that holds only rows which were local because they were written recently is fetched within a byte
 // budget, since one scattered write would otherwise cost a whole leaf.
 //
-// Without spare memory, a leaf that a disk holds is only copied from its pack in memory or rebuilt, and only if most
-// of it is hot: fetching it would cost more device reads than it saves. See journal/adoption-lag.md.
+// Without spare memory, a leaf that a disk holds is only rebuilt, and only if it is hot: fetching it would cost more
+// device reads than it saves. See journal/adoption-lag.md.
 class MergeWarmer {
  public:
   // The sets hold the pages that the merges wrote and replaced, and outlive the warmer.

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "runtime/base/coverage.h"
-
 namespace fstore {
 namespace {
 
@@ -19,31 +17,9 @@ bool NewPageFetcher::should_skip_page(const PageReference& page) {
   return true;
 }
 
-bool NewPageFetcher::has_packs(std::span<const PageReference> pages) const {
-  return packs_ &&
-         std::ranges::all_of(pages, [&](const PageReference& page) { return !!packs_->find_pack(page.pack); });
-}
-
-PagePointer NewPageFetcher::copy_page(const PageReference& page, PageCache::Admission admission) {
-  const SharedBytes pack = packs_ ? packs_->find_pack(page.pack) : nullptr;
-  if (!pack || page.offset > pack->size()) return nullptr;
-  // A transient page keeps its LZ4 block, so the cache need not compress it again.
-  Result<PagePointer> copy = CachedPage::decode(page, std::string_view(*pack).substr(page.offset, page.length),
-                                                CachedPage::Lifetime::kTransient);
-  if (!copy) return nullptr;
-  record_rare_branch("new page copied from its pack");
-  fetcher_.get_cache().insert_page(*copy, admission);
-  return std::move(*copy);
-}
-
 Task<PageFetcher::Pages> NewPageFetcher::fetch_pages(std::vector<PageReference> references,
                                                      PageCache::Admission admission, TimePoint store_deadline) {
   std::erase_if(references, [&](const PageReference& page) { return should_skip_page(page); });
-  std::vector<PagePointer> copied_pages;
-  std::erase_if(references, [&](const PageReference& page) {
-    PagePointer copy = copy_page(page, admission);
-    return copy && copied_pages.emplace_back(std::move(copy));
-  });
   const auto disk_references =
       std::ranges::partition(references, [&](const PageReference& page) { return fetcher_.needs_store(page); });
   const TimePoint disk_deadline = std::min(disk_deadline_, store_deadline);
@@ -61,7 +37,6 @@ Task<PageFetcher::Pages> NewPageFetcher::fetch_pages(std::vector<PageReference> 
     if (!store_read.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching new pages");
     pages = store_read.take_value();
   }
-  if (pages) std::ranges::move(copied_pages, std::back_inserter(*pages));
   if (!pages || !disk_read) co_return pages;
   co_await disk_read->wait_until_ready(disk_deadline);
   std::vector<PagePointer> disk_pages;

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "cache/disk/new_packs.h"
 #include "cache/fetch/page_fetcher.h"
 
 namespace fstore {
@@ -24,13 +23,6 @@ class NewPageFetcher {
   [[nodiscard]] bool should_skip_page(const PageReference& page);
   [[nodiscard]] bool has_skipped_pages() const { return has_skipped_pages_; }
 
-  // Pages are taken from `packs` where possible. It may be null.
-  void set_packs(std::shared_ptr<const NewPacks> packs) { packs_ = std::move(packs); }
-  // True if the packs of all `pages` are in memory.
-  [[nodiscard]] bool has_packs(std::span<const PageReference> pages) const;
-  // Caches a page from its pack in memory. Returns null if that pack is not there, or if the page is damaged.
-  PagePointer copy_page(const PageReference& page, PageCache::Admission admission);
-
   // Returns the pages that were not skipped, in any order. Fails with kUnavailable if the store has not delivered its
   // pages at `store_deadline`.
   Task<PageFetcher::Pages> fetch_pages(std::vector<PageReference> references, PageCache::Admission admission,
@@ -42,7 +34,6 @@ class NewPageFetcher {
  private:
   PageFetcher& fetcher_;
   const TimePoint disk_deadline_;
-  std::shared_ptr<const NewPacks> packs_;
   bool has_skipped_pages_ = false;
 };
 

@@ -133,63 +133,6 @@ TEST_F(AdopterTest, AdoptsWithoutPageList) {
   EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
 }
 
-// The follower has a disk cache.
-class DiskAdopterTest : public AdopterTest {
- protected:
-  void start_follower_with_disk() {
-    options_.node.primary.checkpoint.retention = 10min;
-    start_cluster();
-    get_node(1).attach_disk(64 * kMiB);
-    fill_table("t", 2000, 'a');
-    wait_for_checkpoint();
-    restart_node(1);
-    run_for(5s);
-  }
-  uint64_t count_device_reads() { return get_node(1).get_disk()->get_counters().read_count; }
-  uint64_t count_copied_pages() { return get_branch_count("new page copied from its pack"); }
-};
-
-TEST_F(DiskAdopterTest, CopiesNewPagesFromPacksWithoutDeviceReads) {
-  start_follower_with_disk();
-  const uint64_t read_count = count_device_reads();
-  for (size_t round = 0; round < 20; ++round) {  // Writes runs, merges runs, and merges them into the base.
-    fill_table("t", round < 19 ? 100 : 2000, static_cast<char>('b' + round), round < 19 ? round + 1 : 1);
-    wait_for_checkpoint();
-  }
-  run_for(1s);
-  EXPECT_GT(count_copied_pages(), 20);
-  EXPECT_EQ(get_branch_count("pages fetched because their inputs are not cached"), 0);
-  expect_table_is_warm("t");
-  EXPECT_EQ(count_device_reads(), read_count);
-}
-
-TEST_F(DiskAdopterTest, DoesNotCacheDamagedPageOfNewPack) {
-  start_follower_with_disk();
-  inject_fault(1, kGet, "packs/", kCorruptResponse, 1);
-  fill_table("t", 100, 'b');
-  wait_for_checkpoint();
-  run_for(1s);
-  EXPECT_GT(count_copied_pages(), 0);
-  EXPECT_EQ(get_snapshot(1)->checkpoint, get_snapshot(0)->checkpoint);
-  EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
-}
-
-TEST_F(DiskAdopterTest, RebuildsPagesOfLatePacks) {
-  start_follower_with_disk();
-  commit_write({"TABLE.CREATE", "u"});
-  inject_fault(1, kGet, "packs/", kHoldResponse);
-  fill_table("u", 100, 'b');
-  wait_for_checkpoint();
-  run_for(900ms);
-  remove_faults(1);
-  run_for(1s);
-  const uint64_t read_count = count_device_reads();
-  EXPECT_EQ(get_snapshot(1)->checkpoint, get_snapshot(0)->checkpoint);
-  EXPECT_EQ(count_copied_pages(), 0);
-  expect_table_is_warm("u");
-  EXPECT_EQ(count_device_reads(), read_count);
-}
-
 // The follower is two checkpoints behind, and its adoption executor is so slow that warming either takes 2 s.
 class StarvedAdopterTest : public AdopterTest {
  protected:
