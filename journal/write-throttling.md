@@ -17,6 +17,8 @@ The flood was served in full for 30 s. Then it got 2, 36, 60, 37, 37, 27, 42, 49
 With all four, the flood got 45, 47, 55, 47, 33, 49, 49, 47, 19, 28, 40 and 37 thousand rows in the first seconds of its throttling, and then settled at about 42,000. The others' p99 was 197 ms, and none of their writes failed.
 These are single runs on a machine with a load of 60 to 120, where that p99 was 10 to 30 ms before the throttling. The changes were not measured apart.
 
+On an idle machine with a primary on 8 CPUs, the same flood was not throttled within 50 s. It got 49,975 rows/s with a p99 of 3.3 ms, and the others' p99 was 5.3 ms. So the throttling itself has no figure from an idle machine.
+
 ## Rejected
 
 - **A credit of a quarter of the remaining allowance** would approach the limit exponentially, without any state. But it would also limit a bulk load into an empty table to 16 MiB a second instead of 64.

@@ -75,3 +75,63 @@ fstore's follower, log nodes and store had other CPUs. The kinds of Kvrocks's fa
 | `after` | 20 | 0.528 | | | | 0.01 |
 
 The bytes are those of the last third. Runs this short do not reach the steady state of merging. An earlier run of 60 s, with 7.5 GiB of data and 2 GiB of memory, had a read p99 of 0.83 ms, and 4.0 and 3.1 bytes per log byte.
+
+## The limits
+
+A run of 240 s had [not sustained](performance-0.5.0.md) 150,000 rows/s of the shop mix: the control thread was saturated, and checkpoints came every 1.3 s. A profile with call graphs at 80,000 rows/s, on a busy machine, divided that thread's time:
+
+| Work | Share |
+| --- | --- |
+| Sending batches to three log nodes and one follower | 32% |
+| Receiving, validating and encoding writes | 31% |
+| Replies, two thirds of it for waking the readers | 18% |
+| The memtable | 8% |
+
+| Change | Reason |
+| --- | --- |
+| Sends of 32 KiB or more run on another thread | The kernel copies each batch once for each receiver. Smaller sends stay, so a commit at a lower rate has no further wakeup. So do those with TLS, whose state belongs to one thread. |
+| A write's transaction returns with its reply | The allocator took a tenth of the thread, probably for freeing what the readers had allocated |
+| The memtable's lockstep searches include the bucket of the table | Waiting for those entries was 28% of that function |
+| Flush threads verify the pages of sparse packs, and a pack that follows a full one is allocated once | Decompression, copies and page faults were a third of the checkpoint thread |
+
+They were not measured apart. `bench/run.py write-rate --systems fstore --data-mib 1024 --seconds 12 --warmup-seconds 2 --bench-option write-rate=240000` ran alternately on an idle machine. These are its seconds 6 to 8 and 10 to 12:
+
+| | Before | After |
+| --- | --- | --- |
+| Thousand rows/s in three runs | 190, 186; 174, 218; 190, 213 | 234, 182; 216, 245; 248, 239 |
+| Their mean | 195 | **227** |
+| Intervals with failed writes | All six | None |
+| Cores: control; send | 0.99 to 1.00 | 0.95 to 0.98; 0.20 to 0.24 |
+| Cores of the checkpoint thread | 0.39 to 0.59 | 0.30 to 0.41 |
+
+The last run kept up with the offer, so the gain is at least 16%. Such short runs have no compactions yet, and overstate what is sustained: the unchanged primary ended at about 148,000 after minutes.
+
+**A row takes 4.4 µs of the control thread, and the roofline of 3 µs above no longer applies,** since the send thread does the kernel's copies. What remains should take about 1.5 µs, so the thread is at three times its limit.
+Its profile is flat: a tenth each for copies in user space and the memtable's cache misses, 8% for the names of tables, and no other function above 4%. A row is copied seven times, three of them into the messages for the log nodes.
+More than another fifth would need validation on several threads, divided by table.
+
+### Scattered writes
+
+`bench/run.py scattered-write-rate --systems fstore --data-mib 7630 --merchants 4 --seconds 96 --disk-mib 24000 --bench-option write-rate=100000` ran once on the idle machine, on 32 tables of 250 MB.
+**All 100,000 rows/s were accepted,** which is 2.9 times the rate of Kvrocks above, in another run with 4 GiB.
+
+| Seconds | To 16 | To 32 | To 48 | To 64 | To 80 | To 96 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Write median, ms | 2.8 | 3.0 | 3.5 | 3.4 | 3.4 | 3.5 |
+| Backlog, MB | 0 | 0 | 3.2 | 0.2 | 6.2 | 8.7 |
+| Store bytes per log byte | 2.6 | 3.3 | 3.9 | 3.6 | 4.2 | 4.0 |
+| Cores of compactions; of the checkpoint thread | 0.56; 0.05 | 0.78; 0.17 | 1.14; 0.26 | 0.97; 0.18 | 1.15; 0.30 | 1.08; 0.22 |
+
+There were 0.94 to 1.06 checkpoints a second. The run wrote 70% of the data once, so it had several merges of the smaller tables, but it is too short to call the rate sustained. The limit is above it, and was not found.
+Compactions used 1.1 of their four threads, and LZ4 takes nearly half of that.
+
+### Other rows
+
+Single runs at 50,000 scattered rows/s, on a machine with a load of 40 to 65, and with all files in a tmpfs. They show rates and bytes, but no valid latency. No write failed, no answer was wrong, there was no backlog, and
+0.93 to 1.0 checkpoints a second.
+
+| Scenario of `bench/run.py` | Seconds | Store bytes per log byte in the last third | Cores of compactions; flushes |
+| --- | --- | --- | --- |
+| `small-row-write-rate`: 30 bytes, 64 tables of a million rows | 90 | **48 to 50**, of a log of only about 2.5 MB/s | 0.24; 0.47 |
+| `incompressible-write-rate --data-mib 7630 --merchants 4` | 120 | 8.8 to 9.4 | 0.32; 0.07 |
+| `cas-write-rate --data-mib 7630 --merchants 4 --memory-mib 2048`: a fifth as `ROW.CAS` | 90 | 4.0 | 0.51; 0.15 |
