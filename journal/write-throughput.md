@@ -106,8 +106,8 @@ They were not measured apart. `bench/run.py write-rate --systems fstore --data-m
 
 The last run kept up with the offer, so the gain is at least 16%. Such short runs have no compactions yet, and overstate what is sustained: the unchanged primary ended at about 148,000 after minutes.
 
-**A row takes 4.4 µs of the control thread, and the roofline of 3 µs above no longer applies,** since the send thread does the kernel's copies. What remains should take about 1.5 µs, so the thread is at three times its limit.
-Its profile is flat: a tenth each for copies in user space and the memtable's cache misses, 8% for the names of tables, and no other function above 4%. A row is copied seven times, three of them into the messages for the log nodes.
+**A row takes 4.4 µs of the control thread, and the roofline of 3 µs above no longer applies,** since the send thread does the kernel's copies. By estimate, what remains needs 1.5 µs, so the thread is at about three times its limit.
+Its profile is flat: a tenth each for copies in user space and the memtable's cache misses, 8% for the names of tables, and no other function above 4%. By the code, a row is copied at least seven times, three of them into the messages for the log nodes.
 More than another fifth would need validation on several threads, divided by table.
 
 ### Scattered writes
@@ -127,7 +127,7 @@ Compactions used 1.1 of their four threads, and LZ4 takes nearly half of that.
 
 ### Other rows
 
-Single runs at 50,000 scattered rows/s, on a machine with a load of 40 to 65, and with all files in a tmpfs. They show rates and bytes, but no valid latency. No write failed, no answer was wrong, there was no backlog, and
+Single runs at 50,000 scattered rows/s, on a machine with a load of 40 to 70, and with all files in a tmpfs. They show rates and bytes, but no valid latency. No write failed, no answer was wrong, there was no backlog, and
 0.93 to 1.0 checkpoints a second.
 
 | Scenario of `bench/run.py` | Seconds | Store bytes per log byte in the last third | Cores of compactions; flushes |
@@ -135,3 +135,6 @@ Single runs at 50,000 scattered rows/s, on a machine with a load of 40 to 65, an
 | `small-row-write-rate`: 30 bytes, 64 tables of a million rows | 90 | **48 to 50**, of a log of only about 2.5 MB/s | 0.24; 0.47 |
 | `incompressible-write-rate --data-mib 7630 --merchants 4` | 120 | 8.8 to 9.4 | 0.32; 0.07 |
 | `cas-write-rate --data-mib 7630 --merchants 4 --memory-mib 2048`: a fifth as `ROW.CAS` | 90 | 4.0 | 0.51; 0.15 |
+| `large-table-write-rate`: 32 padded tables of 8 GB | 120 | 1.3 | 0.23; 0.09 |
+
+The last run is far from a steady state. Its runs grew by 28 MiB a second, to 3.3 GB, and merges into the bases become urgent only at about 50 GB, after half an hour.
