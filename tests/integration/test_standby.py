@@ -436,7 +436,8 @@ def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_p
 
 def test_follower_of_a_standby_is_healthy(cluster, standby):
     position = write_tables(cluster.start_primary().connect(), TABLES)
-    Copier(cluster, standby).wait_for_position(position)
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(position)
     follower = standby.start_follower(cache_dir=standby.directory / "cache")
     follower.wait_for_info(follows_standby=1, ready=1, warm=1)
     status = json.loads(run_successfully(standby, "status", json=True, node=follower.address))
@@ -445,6 +446,7 @@ def test_follower_of_a_standby_is_healthy(cluster, standby):
     assert "no replication stream" not in follower.read_log()
     standby.start_primary()
     follower.wait_for_info(follows_standby=0)
+    assert copier.process.wait_for_exit() == 0
 
 
 @pytest.mark.parametrize("uses_log_nodes", [False, True])

@@ -13,7 +13,7 @@ namespace {
 // With its operation in the log record and its part of the reply to EXEC.
 constexpr size_t kMutationBytes = sizeof(Mutation) + 88;
 // Of each transaction: its entries in PendingWrites and in the sequencer, and the state of its Future.
-constexpr size_t kTransactionOverheadBytes = 416 + sizeof(ReplyFormat) + sizeof(WriteResult);
+constexpr size_t kTransactionOverheadBytes = 512 + sizeof(ReplyFormat) + sizeof(WriteResult);
 // Of each mutation of a string command, besides.
 constexpr size_t kStringMutationBytes = sizeof(StringReply) + sizeof(RowReport);
 // An import has one mutation for each table, whose encoding is smaller.
