@@ -63,10 +63,34 @@ The load's checker first reported three behaviors that the manual describes, and
 during a failover with log nodes. A 36th run of the accepted loss stopped at an error of its checker. The fault tests of log nodes, recovery and repair also ran on MinIO with log nodes: 30 passed, 2 showed
 findings from above, and 48 need the page store.
 
+Two later trials ran five and three clusters at once on those 4 CPUs. They showed no loss and no wrong answer, but seven runs missed limits on time or availability:
+
+- In the first, four clusters stalled in the same 40 s, with timeouts of connections through the tests' proxies. One further run, and one of the second trial, got replies to writes after 4.0 to 4.1 s instead of 4 s.
+- In the second, the load also got 16 `STALE` replies through its routers while a follower restarted.
+
+Each of these tests passed when it was repeated with fewer clusters, and builds from before and after that hour's changes served the same load side by side. Starved proxies are the likely cause, which was not proved.
+
+## Second pass
+
+On c5e5fef1, the last change of the product, in 397 s. Each cluster had 3 or 4 CPUs, which it shared with other work.
+
+| Tool | Log | Faults | Recorded operations | Violations |
+| --- | --- | --- | --- | --- |
+| Guarantees | Store | 47 | 222,000 | 0 |
+| Guarantees | Log nodes | 51 | 323,000 | 0 |
+| Strings | Store | 8 | 57,000 | 0 |
+| Strings | Log nodes | 99 | 928,000 | 0 |
+| Load | Store | 38 | 291,000 | 0 |
+| Load | Log nodes | 57 | 408,000 | 0 |
+| Accepted loss | Log nodes | 12 | 10,000 | 0 |
+
+The slowest recovery of the load took 4.9 s. Every product commit from 0e94245a to c5e5fef1 was read, except as noted below.
+
 ## Not covered
 
-- The standby and wrong clocks, which had audits of their own, and erasure beyond `test_guarantees.py`. Their commits were read.
+- The standby and wrong clocks, which had audits of their own, and erasure beyond `test_guarantees.py`. Their commits were read, except the tools' part of ad8203c3.
+- The upgrade from 0.4.0. The audit of restarts with hot pages ran only in the first trial, where it passed in both modes.
 - Injected faults of MinIO with log nodes, and any other store than MinIO and the page store.
 - Real power loss, real networks and several machines. gVisor was not run.
-- TLS and users under these faults, and data beyond a few hundred MiB.
-- The code of monitoring and of the benchmarks was not read.
+- Data beyond a few hundred MiB.
+- The code of monitoring and of the benchmarks was not read, and the router's balancing only in part.

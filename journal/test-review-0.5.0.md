@@ -76,7 +76,7 @@ simulation's request generator. The product passes every restored check.
 
 ## The third review
 
-A third model read every hunk in `tests/` that removes or changes a check, from 0e94245a to a9546a0b. It did not make these changes, except that it removed the expected failures of the
+A third model read every hunk in `tests/` that removes or changes a check, from 0e94245a to c5e5fef1. It did not make these changes, except that it removed the expected failures of the
 [promise audit](promise-audit-0.5.0.md). No check was weakened without a reason, so none had to be restored.
 
 | Weaker check that stands | What it no longer catches | Why |
@@ -93,3 +93,4 @@ A third model read every hunk in `tests/` that removes or changes a check, from 
 
 `LogClockTest` was rewritten for the range of clocks and has a randomized test now. The memory store's `Date` has whole seconds, like a real one. The library that loses unsynced writes also intercepts
 `io_submit`, so the tests of a power loss cover the log node's asynchronous writes. The other changes follow new signatures, or remove the markers of expected failures.
+The tests of two optimizations were added and removed again with them.
