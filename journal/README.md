@@ -25,6 +25,8 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Writing only the two newest stored formats](old-formats.md)
 - [Subsystems and page sources](source-layout.md)
 - [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
+- [Warming from the new packs](warming-from-packs.md)
+- [Checkpoints every 6 s in a long run](slow-checkpoints.md)
 
 ## The log and its primary
 
@@ -44,6 +46,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [One check of the root in nodes, and `fstore repair`](root-check-and-repair.md)
 - [A late DELETE after a rollback](deletion-expiry.md)
 - [Proofs of freshness in one round trip](parallel-proofs.md)
+- [Where a commit's time goes](commit-latency.md)
 
 ## The read path
 
@@ -60,6 +63,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Client sessions](sessions.md)
 - [A read names its snapshot](named-snapshots.md)
 - [What limits a follower at the peak](peak-workload.md)
+- [What a busy reader thread spends](busy-readers.md)
 
 ## Memory and disk caches
 
@@ -97,6 +101,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [The router's slow seconds](router-latency.md)
 - [Monotonic reads for a connection pool](router-positions-by-tenant.md)
 - [One rule for changed users on nodes and routers](rights-on-nodes-and-routers.md)
+- [The router under overload](router-overload.md)
 
 ## Tenants and overload
 
@@ -104,6 +109,8 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Refusing reads beyond a thread's capacity](read-overload.md)
 - [Isolating writes](write-isolation.md)
 - [Memory that clients control](client-memory.md)
+- [Slowing writes that outrun their merges](write-throttling.md)
+- [Usage counters for billing](usage-counters.md)
 
 ## Features for applications
 
@@ -114,6 +121,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Stock clients and load balancers](stock-clients.md)
 - [Audit of expiry, string commands and the change feed](audit-of-expiry-strings-and-feed.md)
 - [Expiring rows](expiring-rows.md)
+- [The log clock as a range](log-clock-range.md)
 
 ## Operations
 
@@ -162,6 +170,8 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Final measurements](final-measurements.md)
 - [What the fixes of 0.4.0 cost](cost-of-fixes.md)
 - [The commits behind the figures](measured-commits.md)
+- [Where the time goes](where-the-time-goes.md)
+- [An hour at the peak, with faults](peak-soak.md)
 
 ## Tests and reviews
 
@@ -182,3 +192,4 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Review of the tests that changed after 0.4.0](test-review-0.5.0.md)
 - [A fault test that injected no fault](cache-directory-test.md)
 - [The time of a full test run](test-time.md)
+- [The final promise audit of 0.5.0](promise-audit-0.5.0.md)

@@ -31,4 +31,5 @@ The highest count of descriptors was about 14,000 in every ten minutes but the f
 
 - **Overload sustains itself.** A follower without spare CPU time copies 45 to 75 MB/s of packs, and from minute 20 the checkpoints brought about 75. What it lacks it reads from peers, which takes more CPU time on both.
   Removing the [pacing of overdue packs](where-the-time-goes.md#the-disks-fell-behind-at-the-peak) was enough for a run of 100 s, but not for this. One such pack is copied at a time while reads miss the disk, which I suspect, and did not test.
-- **A short run hides both this and the slow checkpoints,** which began after 40 s.
+- **A short run hides both this and the [slow checkpoints](slow-checkpoints.md),** which began after 40 s.
+- In each of its first two terms the primary logged about 1,200 ended streams of followers, most often of the one whose disk was furthest behind. That was not examined.

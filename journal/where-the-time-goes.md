@@ -61,3 +61,38 @@ backfills, which are limited to 32 MiB/s while reads are slow, and the writes br
 
 So the disks keep up, but no more reads were answered. The last run had more steal time, 6.2% against 6.0 and 3.9, and the runs did not alternate.
 The very first run put the followers on the CPUs that also handle the tunnel's interrupts, and failed 17% of its reads.
+In a run of an hour, the disks [still fell behind](peak-soak.md).
+
+## Again, after the changes
+
+Commit 027d0f8e sheds overload in the router sooner, and has a faster commit path and primary. **These machines were much slower:** the bare network's p99 was 63 ms instead of 13, and the same build needed 66 to 91 µs
+of CPU time per read instead of 42. So only the alternating runs compare the builds.
+
+**The run at 4 TB was spoiled.** I kept the first run's schedule, so the reads began while 8% of the packs had no copy. The writer then timed out on the store as it started. So there were no writes, and no answer was checked.
+
+| Phase at 4 TB | Measured | The limit | Half; 90%; the last | Time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Import | 632 s | About 350 s, as above | 362; 419; 632 s | 95% computing, 5% steal time | Two slower processors, and one that also had 30% more rows |
+| Fill | 616 s | About 140 s, as above | 338; 476; 616 s | 26% sending, 13% computing, 16% steal time, 42% idle | One had 57% steal time. The other two were 29 and 44% idle, and by then also served reads; what they waited for was not recorded. |
+| 5,000 reads/s per follower | Typical read 15 ms; slowest 1% 171 ms. 16 of 4.8 million failed. | The null server's 19 and 63 ms, for each of two round trips | | Of 32 ms in the router: 13 on the network, 13 for a peer and 4 behind earlier requests | Peers |
+| 40,000 reads/s per follower | 90,000 of 320,000 reads/s were answered | The network again, at 60,000 packets/s. Its bare median was 220 ms. | | Of 409 ms in the router, 112 were behind earlier requests. Before, it was 836 of 1,165. | 0.4% of the reads timed out, against 14% before. The primary's machine received 24 MB/s instead of 91, though there were no writes. |
+
+On 12 GiB, at the usual rate, no read failed and all answers were checked. The typical read took 0.49 ms, and the slowest 1% 5.0 ms in the median second and 638 in the worst, with 12% steal time.
+The peak overloaded both builds, and also their primary:
+
+| Three alternating runs of 60 s at the peak | 9cc27982 | 027d0f8e |
+| --- | --- | --- |
+| Failed reads, % | 58, 49, 60 | 50, 46, 49 |
+| Checkpoints a second | 0.08, 0.05, 0.10 | 0.25, 0.10, 0.10 |
+| Steal time, % | 14, 10, 12 | 19, 9, 6 |
+
+The difference is within what the steal time can explain. The two clusters cost 263 and 215 core-hours.
+
+## What stands in the way
+
+| Goal | Obstacle | The measurement that shows it |
+| --- | --- | --- |
+| The full rate at 4 TB | These machines' network, and their disks of 22 GB | A follower's machine stops at 57,000 to 60,000 packets/s with a third of its CPU time idle |
+| The peak on four CPUs | CPU time, half of it in the kernel, and device reads that rise to 0.8 per read under scattered writes | The table above, and [what a busy reader spends](busy-readers.md) |
+| A checkpoint every second on a busy primary | Its threads have a low priority, and hand over one table at a time | They [wait twice as long as they run](slow-checkpoints.md) |
+| A commit within 1.5 times the roofline | A write waits for half a sync and then for its own | [390 µs on a shared device](commit-latency.md) |
