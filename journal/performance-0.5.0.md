@@ -75,3 +75,58 @@ Padded rows have a real index, but no realistic hit rate. The load began 5 s bef
 
 The whole minute had a p99 of 2.5 ms, a worst second of 931 ms and **73 failed reads**, all in the first half. The flight recorder attributed two slow seconds to the device. At 12 GiB the background took 0.36 cores and the first phase 597 ms,
 but at 76,000 reads/s, so the two are not comparable.
+
+## The final commit
+
+These runs are of commit 027d0f8e, with the compiler profile of 81fe56d3. Version 0.4.0 is commit b3c4af91, driven by the same generator. Unlike in the long runs, the primary has its default `--busy-poll`.
+
+### Reads from SSD
+
+`capacity --systems null fstore --fstore old=PATH new=PATH --keep-data --disk-mib 16000 --rounds 3 --seconds 30 --step-seconds 3 --cache-warmup-seconds 10 --warmup-seconds 1`, without log nodes. Each database first got
+30,000 writes/s for 20 s, and kept the writes of earlier rounds. Latencies are in ms. No read failed at 40,000 reads/s.
+
+| Round | Server | Median | p99 | p99.9 | Worst second | Near adoptions | Device reads per read | Cores | Steal, % | Later steps, in thousand reads/s: the median second's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Null | 0.082 | 0.26 | 0.37 | 0.28 | | 0.78 | 3.7 | 0.03 | 60: 0.31; 90: 0.43; 135: 1.1; 203: 422; 165: 2.3; 183: 12; 174: 47 |
+| 1 | 0.4.0 | 0.130 | 0.77 | 1.27 | 1.33 | 0.76 | 0.58 | 2.6 | 0.08 | 60: 1.2; 90: 4.5; 135: 144; 110: 23; 100: 2.3; 105: 2.6 |
+| 1 | 0.5.0 | 0.101 | 0.58 | 1.03 | 0.84 | 0.58 | 0.59 | 3.3 | 0.14 | 60: 0.76; 90: 1.3; 135: 116; 110: 8.3; 100: 1.7; 105: 4.0 |
+| 2 | Null | 0.093 | 1.75 | 3.49 | 3.08 | | 0.78 | 3.6 | 1.97 | 60: 1.4; 90: 2.4; 135: 1.3; 203: 531; 165: 2.1; 183: 69; 174: 36 |
+| 2 | 0.4.0 | 0.132 | 0.83 | 1.48 | 0.98 | 0.81 | 0.55 | 2.7 | 0.07 | 60: 1.1; 90: 9.0; 73: 1.6; 81: 1.6; 86: 2.1 |
+| 2 | 0.5.0 | 0.103 | 0.71 | 1.61 | 1.38 | 0.81 | 0.54 | 3.3 | 0.33 | 60: 0.69; 90: 1.2; 135: 367; 110: 8.9; 100: 1.1; 105: 1.8 |
+| 3 | Null | 0.078 | 0.25 | 0.39 | 0.32 | | 0.77 | 3.7 | 0.03 | 60: 0.25; 90: 0.37; 135: 0.75; 203: 350; 165: 3.3; 183: 189; 174: 344 |
+| 3 | 0.4.0 | 0.128 | 0.81 | 1.33 | 0.97 | 0.84 | 0.56 | 2.6 | 0.08 | 60: 0.74; 90: 1.4; 135: 50; 110: 7.2; 100: 16; 95: 5.6 |
+| 3 | 0.5.0 | 0.086 | 0.47 | 0.78 | 0.56 | 0.47 | 0.56 | 3.3 | 0.01 | 60: 0.46; 90: 0.72; 135: 8.6; 110: 2.1; 122: 7.5; 116: 11 |
+| | 0.5.0 with `tenant-depth=2` | 0.094 | 0.53 | 0.88 | 0.64 | 0.54 | 0.58 | 3.1 | 0.02 | |
+
+The capacity of 76,000 in the long runs looked like a regression against the 128,000 of 0.3.0. Side by side, 0.5.0 is never below 0.4.0. That database had more writes, and its search began too high; which of the two matters was not separated.
+
+### The peak
+
+`peak --keep-data --disk-mib 16000 --warmup-seconds 10 --bench-option read-rate=30000`, on those databases, in this order. With the reads of new connections and of `ROW.CAS`, the two followers get 69,000 reads/s.
+A p99 of 5,000 or 10,000 ms stands for failed requests. The steal time is that of the first follower's CPUs.
+
+| Server | Reads/s | Median; p99; worst second | Failed reads | Cached median: `LATEST`; first | Writes/s | Write median; p99 | Failed writes | Device reads per read | Send delay p99 | Steal, % | Slow seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Direct | 68,993 | 0.71; 11.7; 478 | 0 | 1.11; 1.82 | 50,029 | 8.4; 40 | 0 | 0.82 | 1.2 | 3.3 | Fills 10, load 8, device 2 |
+| Router | 68,990 | 1.38; 32.8; 5,000 | 1,476 | 1.77; 3.29 | 49,985 | 11; 189 | 107 | 0.87 | 1.0 | 0.4 | Fills 30, device 9 |
+| 0.4.0 | 68,967 | 0.89; 133; 171 | 0 | 28; 106 | 49,967 | 115; 202 | 0 | 0.83 | 0.3 | 0.2 | |
+| Direct | 68,982 | 0.52; 14.0; 18 | 0 | 1.11; 1.98 | 50,032 | 14; 53 | 0 | 0.88 | 1.8 | 0.1 | Fills 8 |
+| Router | 69,105 | 1.65; 26.2; 63 | 0 | 1.91; 3.47 | 50,023 | 21; 208 | 0 | 0.92 | 1.2 | 0.1 | Fills 40, device 12 |
+| 0.4.0 | 69,027 | 1.01; 134; 180 | 4 | 28; 104 | 45,486 | 121; 10,000 | 134,118 | 0.88 | 0.4 | 0.0 | |
+| Direct | 62,451 | 1.57; 5,000; 5,000 | 196,165 | 2.08; 3.70 | 42,240 | 27; 10,000 | 232,473 | 0.85 | 8.7 | 12.4 | Steal 20, load 3, fills 2 |
+| Router | 52,503 | 32; 5,000; 5,000 | 493,684 | 22; 10 | 34,851 | 1,082; 10,000 | 455,644 | 0.94 | 14 | 22 | Steal 26, fills 18, device 14 |
+| TLS, with `tls-groups=X25519` | 65,904 | 2.56; 5,167; 6,040 | 92,201 | 2.47; 5,033 | 48,972 | 3,825; 10,000 | 32,727 | 0.99 | 221 | 1.0 | Load 57, fills 1 |
+| 0.4.0 | 68,964 | 1.29; 130; 197 | 0 | 28; 102 | 42,946 | 126; 10,000 | 210,541 | 0.92 | 0.4 | 0.4 | |
+
+Even this rate is too close to the limit of the one device, which gets about 60,000 reads/s, both followers' fills and the syncs of three log nodes. The rate was chosen beforehand, and there was no time for a search.
+With TLS the followers' CPUs are saturated, and the generator also sent late.
+
+### Commits
+
+`commit --systems fstore --fstore old=PATH new=PATH --warmup-seconds 1`, each followed by `commit --systems roofline postgresql --seconds 5`. No write failed. Each cell is the median and the p99 in ms.
+
+| Round | 0.5.0 | 0.4.0 | Roofline | PostgreSQL | Steal during the first two, % |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.872; 2.77 | 107; 201 | 0.258; 0.433 | 2.23; 14.9 | 0.01 |
+| 2 | 1.03; 12.1 | 106; 187 | 0.333; 0.589 | 2.11; 11.3 | 1.55 |
+| 3 | 0.836; 2.83 | 108; 195 | 0.279; 0.494 | 2.18; 14.0 | 0.01 |
