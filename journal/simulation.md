@@ -65,3 +65,13 @@ design, and each one's objects are collected on time. The product leaves nothing
 The exemption now needs a predecessor that is down, and cuts that have outlasted the deletion of the first ones. It covers
 an object for two retention periods. 3,000 seeds pass. With a mutation that never pauses the keepalives, 4 of 300 seeds
 fail, against none before. `StoreAuditorTest` refuses the deletion of idle segments, and expects the check to fail.
+
+## 100,000 seeds for 0.5.0
+
+Seeds 0 to 14,999 ran on 027d0f8e, and the rest on c5e5fef1, which differs by one constant. That takes 17 minutes on 32 idle cores. Three failed:
+
+| Seed | Failure | State |
+| --- | --- | --- |
+| 21057 | [A slow clock ends a lease early on a full store](bug-slow-clock-ends-lease-on-full-store.md) | Open |
+| 86684 | The simulator crashed, because a fault chose among the objects of an empty prefix | Fixed; the seed passes |
+| 93627 | A write timed out while one of three log nodes hung | Open, and not explained |

@@ -46,6 +46,7 @@ Task<> damage_unpublished_checkpoint(DamageContext& context) {
 Task<> make_object_undeliverable(DamageContext& context) {
   const std::vector<std::string> keys =
       context.get_bucket().get_keys(context.random.draw_value({"root", "log/", "checkpoints/", "packs/"}));
+  if (keys.empty()) co_return;
   const TimePoint end_time = get_current_time() + context.random.draw_duration(1s, 10s);
   context.store_faults.add_window({.end_time = end_time,
                                    .operation = StoreOperation::kGet,
