@@ -130,3 +130,47 @@ With TLS the followers' CPUs are saturated, and the generator also sent late.
 | 1 | 0.872; 2.77 | 107; 201 | 0.258; 0.433 | 2.23; 14.9 | 0.01 |
 | 2 | 1.03; 12.1 | 106; 187 | 0.333; 0.589 | 2.11; 11.3 | 1.55 |
 | 3 | 0.836; 2.83 | 108; 195 | 0.279; 0.494 | 2.18; 14.0 | 0.01 |
+
+With `--round-trip-us 1000 --seconds 8`, the real round trip was 1.27 ms. The roofline had 1.57 and 1.86 ms, and fstore 2.07 and 3.82. In `applications --phases invoice-cas --seconds 4`, fstore committed 1,462 times a second, and PostgreSQL 107.
+
+### Single runs
+
+These ran on a second machine of the same type, without version 0.4.0. Steal time was under 0.1% unless stated.
+
+| Command | Result |
+| --- | --- |
+| `scattered-write-rate --seconds 36` | 50,015 rows/s, none failed; median 0.97 ms, p99 43. In the last third: 1.0 checkpoints/s, 2.85 bytes per log byte to the store and 1.86 to the SSD. No backlog. |
+| `write-rate --seconds 60` | 149,955 rows/s, none failed; median 6.2 ms, p99 123. In the last third: 0.95 checkpoints/s, 2.81 and 1.74 bytes. The backlog was at most 1 MiB. The long run above began to fail only after 80 s. |
+| `router-cost --seconds 4` | Reads per core at depth 1 and 16: 45,559 and 449,403 for the router, 19,957 and 260,981 for HAProxy. Median and p99 in an open loop: 0.25 and 0.58 ms; 0.26 and 6.5. |
+| `router-hot-table --paths router --seconds 6` | 60,365 reads/s. The first follower used 0.998 of its one CPU, and the busiest had 1.07 times the mean load. |
+| `router-half-fleet --seconds 10` | 106% served, with a p99 of 32 ms; refusals took 14 ms |
+| `log-faults --seconds 4` | No failure. The worst second's write p99 and the slowest write, in ms: no fault 2.8, 6.3; paused 3.2, 6.1; slow 5.1, 8.6; killed 4.6, 11; restarted 4.3, 10; replaced 3.6, 9.1. |
+| `peak-faults --directory /dev/shm --data-mib 1024 --memory-mib 512 --seconds 3 --bench-option read-rate=29000 write-rate=15000 connection-rate=700` | The worst second's p99 of all reads, and of those without a proof, in ms: no fault 2.2, 1.4; paused 2.8, 1.9; killed 2.1, 1.4; rolling 4.1, 3.5; empty 3.3, 2.3; primary killed 438, 157; primary paused 1,283, 87. Only 721 reads that needed a proof failed, in the last. Steal 0.5%. |
+
+The next scenarios ran at the same time, on three disjoint sets of CPUs, and shared the disk.
+
+| Command | Result |
+| --- | --- |
+| `store-outage --memory-mib 4096` | No failure. During the outage the write p99 was 7.8 ms in the median second and 49 in the worst; afterward 6.5 and 36. The worst second's read p99 was 4.0 ms. |
+| `bill --write-rates 100 10000 --seconds 20` | $182 and $174 a month: 11.5 and 10.6 PUTs, 0.2 and 0.4 listings, and 29 and 30 GETs a second |
+| `standby --seconds 20` | At 10,040 writes/s: a lag of at most 0.86 s, 0.32 s lost, writes after 1.18 s |
+| `failover --events kill pause --rounds 3` | Seconds without a commit, direct and routed. Killed: 0.55, 0.57; 0.40, 0.41; 0.39, 0.39. Paused: 1.28, 1.29; 1.42, 1.45; 1.38, 1.39. Through the router one write of the probe failed each time. |
+
+Further runs of `peak` shared one new database, in this order. The first three have `--bench-option read-rate=30000 write-rate=20000`. The host was contended.
+
+| Options | Reads/s | Median; p99; worst second | Failed reads | Cached median: `LATEST`; first | Write median; p99 | Failed writes | Steal, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--seconds 30` | 66,037 | 0.41; 94; 426 | 0 | 0.78; 1.38 | 2.6; 45 | 0 | 9.3 |
+| `--round-trip-us 1000 --seconds 12` | 66,042 | 0.38; 5.9; 7.3 | 0 | 2.92; 3.60 | 5.0; 17 | 0 | 3.2 |
+| `--paths router --step-factor 8 --seconds 15` | 47,342 | 0.80; 89; 202 | 0 | 1.20; 2.49 | 2.5; 17 | 0 | 4.4 |
+| The full rates, `--seconds 8` | 124,938 | 11.5; 5,000; 5,000 | 351,029 | 7.0; 2.5 | 19; 10,000 | 7,428 | 1.2 |
+
+### Cached gets
+
+Version 0.1.0, commit 9cd2c6e, has no disk cache, so it cannot run the other scenarios, and `bench/run.py` cannot start it. Each version therefore got its own store, primary and follower, and 256 MiB of JSON rows by ordinary writes.
+The follower had two threads on two CPUs. `fstore bench --pipeline 16 --write-rate 0 --schema-change-rate 0 --scan-percent 0 --mget-percent 0 --maxstale-percent 0 --duration 3s` of 0.5.0 measured them alternately.
+
+| Version | Thousand gets/s |
+| --- | --- |
+| 0.5.0 | 1,142; 1,169; 1,276 |
+| 0.1.0 | 760; 845; 779 |
