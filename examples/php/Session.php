@@ -7,6 +7,7 @@ use Redis;
 use RedisException;
 use Throwable;
 use TypeError;
+use ValueError;
 
 /**
  * The reads and writes of one web request. They never go back behind $position, which the application keeps between
@@ -21,8 +22,6 @@ final class Session
     private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 0];
     private const POSITION_ERROR = '/^\w+ position=(\d+) /';
 
-    /** The last $position that the database itself has reported. */
-    private int $verifiedPosition = 0;
     /** True if a transaction has committed at an unknown position, which may exceed $position. */
     private bool $needsBarrier = false;
     /** True if the last command may have left an open transaction or a part of its reply on the connection. */
@@ -32,9 +31,12 @@ final class Session
     {
     }
 
-    /** Returns the result of a read, with false for a missing row. */
+    /** Returns the result of a ROW or TABLE command, with false for a missing row. */
     public function executeRead(string|int ...$command): mixed
     {
+        if (!self::reportsPosition($command)) {
+            throw new ValueError('expected a ROW or TABLE command; send other reads directly');
+        }
         // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
         $command = [...$command, 'AFTER', $this->position, ...($this->needsBarrier ? ['BARRIER'] : [])];
         try {
@@ -43,8 +45,14 @@ final class Session
             if (!str_starts_with($error->getMessage(), 'BEHIND ')) {
                 throw $error;
             }
-            // A read with BARRIER has every position that this database has ever reported.
-            if ($this->executeCommands([...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
+            // This read has every position that the database has ever reported. A standby refuses LATEST, since its
+            // source may be ahead.
+            try {
+                [$newestPosition] = $this->executeCommands([...self::CHEAP_READ, 'BARRIER', 'LATEST']);
+            } catch (RedisException $checkError) {
+                throw str_starts_with($checkError->getMessage(), 'STALE ') ? $error : $checkError;
+            }
+            if ($newestPosition < $this->position) {
                 throw new RedisException("DIVERGED this database lacks the write at position $this->position");
             }
             $reply = $this->executeCommands($command);
@@ -54,7 +62,10 @@ final class Session
         return $reply[2];
     }
 
-    /** Commits all of the writes or none, and returns their replies. Arguments are strings or numbers. */
+    /**
+     * Commits all of the writes or none, and returns their replies. Arguments are strings or numbers. String commands
+     * report no position, so $position includes a transaction of only those after the session's next read.
+     */
     public function executeTransaction(array ...$commands): array
     {
         foreach (array_merge(...$commands) as $argument) {
@@ -62,20 +73,29 @@ final class Session
                 throw new TypeError('an argument is ' . get_debug_type($argument) . ', expected a string or a number');
             }
         }
-        if ($this->position !== $this->verifiedPosition) {
-            // The write's position would replace one that this database has to refuse with DIVERGED.
-            $this->executeRead(...self::CHEAP_READ);
-        }
-        $replies = $this->executeCommands(['MULTI'], ...$commands, ...[['EXEC']]);
-        foreach ($replies as $reply) {
-            $this->advancePosition(is_array($reply) ? $reply[0] : $reply);
-        }
+        // Without AFTER, the write's position would replace one that the database has lost.
+        $replies = $this->executeCommands(['MULTI'], ...$commands, ...[['EXEC', 'AFTER', $this->position]]);
+        $positions = self::listPositions($commands, $replies);
+        $this->advancePosition(max([0, ...$positions]));
+        $this->needsBarrier = $positions === [] && ($this->needsBarrier || $commands !== []);
         return $replies;
     }
 
     private function advancePosition(int $position): void
     {
-        $this->position = $this->verifiedPosition = max($this->position, $position);
+        $this->position = max($this->position, $position);
+    }
+
+    private static function reportsPosition(array $command): bool
+    {
+        return preg_match('/^(ROW|TABLE|IMPORT|EXPORT)\./i', (string) reset($command)) === 1;
+    }
+
+    /** Returns the positions in the $replies of a transaction's $commands, by the index of the command. */
+    private static function listPositions(array $commands, array $replies): array
+    {
+        $replies = array_intersect_key($replies, array_filter($commands, self::reportsPosition(...)));
+        return array_map(fn ($reply) => is_array($reply) ? $reply[0] : $reply, $replies);
     }
 
     /**
@@ -94,7 +114,7 @@ final class Session
             foreach ($commands as $command) {
                 $reply = $this->executeCommand($command);
             }
-            $this->checkLastInteger($reply, $command === ['EXEC']);
+            $this->checkLastInteger($reply, $command[0] === 'EXEC' ? array_slice($commands, 1, -1) : null);
             return $reply;
         } catch (Throwable $error) {
             if (preg_match(self::POSITION_ERROR, $error->getMessage(), $match)) {
@@ -135,15 +155,16 @@ final class Session
         }
     }
 
-    /** phpredis accepts the first digits of an integer if the connection ends there. */
-    private function checkLastInteger(array $reply, bool $isCommit): void
+    /** phpredis accepts the first digits of an integer if the connection ends there. $writes is null for a read. */
+    private function checkLastInteger(array $reply, ?array $writes): void
     {
         if (!self::endsWithInteger($reply)) {
             return;
         }
-        $position = is_array($reply[0]) ? $reply[0][0] : $reply[0];
-        $isPositionLast = $reply === [$position];
-        if ($isCommit && !$isPositionLast && end($reply) === $position) {
+        $positions = self::listPositions($writes ?? [], $reply);
+        $lastPosition = is_int(end($reply)) && isset($positions[array_key_last($reply)]) ? array_pop($positions) : null;
+        $position = array_pop($positions); // It is complete.
+        if ($position !== null && $lastPosition === $position) {
             return; // All commands of a transaction report the same position.
         }
         try {
@@ -153,12 +174,12 @@ final class Session
             if (preg_match('/^[A-Z]{2,} /', $error->getMessage())) {
                 return;
             }
-            if (!$isCommit) {
+            if ($writes === null) {
                 throw $error;
             }
             $this->needsClose = true;
-            $this->needsBarrier = $this->needsBarrier || $isPositionLast;
-            $prefix = $isPositionLast ? 'COMMITTED' : "COMMITTED position=$position";
+            $this->needsBarrier = $this->needsBarrier || $position === null;
+            $prefix = $position === null ? 'COMMITTED' : "COMMITTED position=$position";
             throw new RedisException("$prefix the connection ended, possibly inside the reply's last integer", 0, $error);
         }
     }
@@ -179,7 +200,7 @@ final class Session
         if ($reply === false || $reply === null) {
             throw new RedisException($this->redis->getLastError() ?? 'no reply');
         }
-        if ($hasTimedOut && $command === ['EXEC']) {
+        if ($hasTimedOut && $command[0] === 'EXEC') {
             $this->needsBarrier = true;
             throw new RedisException('COMMITTED the reply was incomplete at the read timeout');
         }

@@ -7,6 +7,7 @@ Usage: shop.py [HOST:PORT,...]
 import json
 import sys
 import uuid
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import fstore
@@ -14,6 +15,11 @@ import fstore
 DEFAULT_ADDRESSES = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403"
 INITIAL_STOCK = {"kettle": 5, "teapot": 20}
 CUSTOMER_COUNT = 16
+REFUSED_ORDER = b'{"refused": true}'
+
+
+def list_products(orders: Iterable[fstore.Row]) -> list[str]:
+    return [json.loads(order.value)["product"] for order in orders if order.value != REFUSED_ORDER]
 
 
 class Shop:
@@ -32,33 +38,38 @@ class Shop:
         return session.token
 
     def place_order(self, token: str, customer: str, product: str) -> str:
-        """Sells one item if there is one. Never sells it twice, even if the primary fails meanwhile."""
+        """Sells one item if there is one. Never sells it twice or after returning, even if the primary fails."""
         session = self.client.create_session(token)
         order_key = f"{customer}/{uuid.uuid4()}"
+        may_still_commit = False
         while True:
             stock, order = session.get_many([(self.stock_table, product), (self.orders_table, order_key)])
-            if order is not None or stock is None or int(stock) == 0:
+            stock_count = int(stock or 0)
+            if order is not None or (stock_count == 0 and not may_still_commit):
                 return session.token
             try:
                 with session.open_transaction() as transaction:
-                    transaction.compare_and_set(self.stock_table, product, expected=stock, value=str(int(stock) - 1))
-                    transaction.compare_and_set(
-                        self.orders_table, order_key, expected=None, value=json.dumps({"product": product})
-                    )
+                    # Of all attempts, at most one commits. So a refusal keeps an earlier one from committing later.
+                    new_order = json.dumps({"product": product}).encode() if stock_count > 0 else REFUSED_ORDER
+                    transaction.compare_and_set(self.orders_table, order_key, expected=None, value=new_order)
+                    if stock_count > 0:
+                        transaction.compare_and_set(
+                            self.stock_table, product, expected=stock, value=str(stock_count - 1)
+                        )
                 return session.token
-            except (fstore.ConflictError, fstore.IndeterminateError):
-                # A conflict advances the session, so the next read sees its cause. After an indeterminate commit, the
-                # condition on order_key lets at most one attempt succeed.
-                continue
+            except fstore.ConflictError:
+                continue  # The session has advanced, so the next read sees the cause.
+            except fstore.IndeterminateError:
+                may_still_commit = True
 
     def list_orders(self, token: str, customer: str) -> list[str]:
         rows = self.client.create_session(token).iterate_rows(self.orders_table, prefix=f"{customer}/")
-        return [json.loads(row.value)["product"] for row in rows]
+        return list_products(rows)
 
     def count_items(self) -> dict[str, tuple[int, int]]:
         """Returns the items in stock and the items sold of each product, at one position."""
         with self.client.create_session().open_snapshot(latest=True) as snapshot:
-            sold = [json.loads(row.value)["product"] for row in snapshot.iterate_rows(self.orders_table)]
+            sold = list_products(snapshot.iterate_rows(self.orders_table))
             stock = {row.key.decode(): int(row.value) for row in snapshot.iterate_rows(self.stock_table)}
         return {product: (count, sold.count(product)) for product, count in stock.items()}
 

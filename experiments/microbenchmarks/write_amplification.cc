@@ -63,7 +63,7 @@ class ShopWriter {
   void commit_transaction(Transaction transaction) {
     Node& node = cluster_.get_node(0).get_node();
     const Future<WriteResult> result =
-        node.submit_write(1, std::move(transaction), kAnyTerm, node.get_control_executor().get_time());
+        node.submit_write(1, std::move(transaction), kAnyTerm, node.get_control_executor().get_time(), /*token=*/0);
     FSTORE_CHECK(cluster_.get_scheduler().wait_for_future(result).outcome == WriteResult::Outcome::kCommitted);
   }
   void print_space() {

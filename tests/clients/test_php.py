@@ -10,12 +10,13 @@ from pathlib import Path
 import pytest
 
 import fstore
+from harness.php import run_with_session
 from harness.ports import LOOPBACK, format_address, is_listening
 from harness.process import Process, run_program
 from harness.requirements import require_program
 from harness.router import start_router
 from harness.store import format_store_url
-from harness.transfer import run_successfully
+from harness.transfer import run_successfully, start_command
 from harness.waiting import TIMEOUT_S, wait_until
 
 DIRECTORY = Path(__file__).parent
@@ -49,25 +50,6 @@ class Browser:
         cookie_headers, lines = self.fetch_response(method, port)
         self.store_cookies(cookie_headers)
         return lines
-
-
-def run_with_session(port, program):
-    prologue = f"""
-        require '{DIRECTORY.parents[1]}/examples/php/Session.php';
-        $redis = new Redis();
-        $redis->connect('{LOOPBACK}', {port});
-        $redis->setOption(Redis::OPT_READ_TIMEOUT, 60);
-        $session = new Fstore\\Session($redis);
-        function tryTransaction($session, ...$commands) {{
-            try {{
-                $session->executeTransaction(...$commands);
-                echo "committed\\n";
-            }} catch (Throwable $error) {{
-                echo "failed\\n";
-            }}
-        }}
-    """
-    return run_program("php", "-r", prologue + program).stdout.split()
 
 
 def answer_connection_check(connection):
@@ -428,3 +410,36 @@ def test_read_after_two_late_replies_returns_its_own_row(cluster, first_command)
     """
     primary.pause()
     assert run_with_session(primary.port, program) == ["late", "value-b"]
+
+
+@pytest.mark.parametrize("command", ["'INCRBY', 'revenue', 4200", "'SET', 'cart', 'empty'"])
+def test_string_commands_report_no_position(cluster, command):
+    primary = cluster.start_primary()
+    position = primary.connect().write("TABLE.CREATE", "orders")
+    program = f"""
+        tryTransaction($session, [{command}], ['ROW.PUT', 'orders', '1', 'kettle'], [{command}]);
+        echo $session->position, "\\n";
+        tryTransaction($session, [{command}]);
+        echo $session->executeRead('ROW.GET', 'orders', '1'), " $session->position";
+    """
+    expected_words = ["committed", str(position + 1), "committed", "kettle", str(position + 2)]
+    assert run_with_session(primary.port, program) == expected_words
+
+
+def test_lagging_standby_reports_no_divergence(cluster):
+    client = cluster.start_primary().connect()
+    client.write("TABLE.CREATE", "orders")
+    standby_url = format_store_url(cluster.store_port) + "-standby"
+    copier = start_command(cluster, "copy", follow=True, to=standby_url)
+    wait_until(lambda: "the standby is current" in copier.read_log(), "the standby is current")
+    follower = cluster.start_follower(store=standby_url)
+    copier.kill()
+    program = f"""
+        $session->position = {client.write("ROW.PUT", "orders", "1", "paid")};
+        try {{
+            $session->executeRead('ROW.GET', 'orders', '1');
+        }} catch (RedisException $error) {{
+            echo $error->getMessage();
+        }}
+    """
+    assert run_with_session(follower.port, program)[0] == "BEHIND"

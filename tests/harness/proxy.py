@@ -40,6 +40,8 @@ class Proxy:
         self._blocked = Direction(0)
         self._rejected_prefix: bytes | None = None
         self._rejection_status: int | None = None
+        self._held_marker: bytes | None = None
+        self.is_holding_request = False
         self._bytes_per_second: dict[Direction, int] = {}
         self._link_idle_time = 0.0
         self._delay_s = 0.0
@@ -62,6 +64,10 @@ class Proxy:
         self._rejection_status = status
         self._rejected_prefix = f"{method} {path_prefix}".encode()
 
+    def hold_request(self, marker: bytes) -> None:
+        """Holds the next request that contains `marker`, and the rest of its connection, until heal()."""
+        self._held_marker = marker
+
     def refuse_new_connections(self) -> None:
         self._refuses_new_connections = True
 
@@ -78,6 +84,7 @@ class Proxy:
         self._delay_s = round_trip_s / 2
 
     def heal(self) -> None:
+        self.is_holding_request = False
         self._rejected_prefix = None
         self._refuses_new_connections = False
         self._blocked = Direction(0)
@@ -132,6 +139,10 @@ class Proxy:
             with suppress(OSError):
                 while data := await reader.read(1 << 18):
                     await self._wait_until_open(direction)
+                    if direction == Direction.REQUESTS and self._held_marker and self._held_marker in data:
+                        self._held_marker, self.is_holding_request = None, True
+                        while self.is_holding_request:
+                            await asyncio.sleep(0.01)
                     if (prefix := self._rejected_prefix) and data.startswith(prefix):
                         if status := self._rejection_status:
                             reply_writer.write(b"HTTP/1.1 %d Rejected\r\nContent-Length: 0\r\n" % status)

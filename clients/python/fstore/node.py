@@ -187,10 +187,12 @@ class Pool:
                 return connection
             connection.close()  # After a fork, this leaves the parent's socket open.
 
-    def execute_wait(self, command: Command) -> Any:
-        """As execute(), but a late reply does not count as overdue."""
+    def execute_wait(self, command: Command, precondition: Command | None) -> Any:
+        """As execute(), but a late reply is not overdue. `precondition` must first succeed on the same connection."""
         connection = self.acquire()
         try:
+            if precondition:
+                connection.execute([precondition])
             return connection.execute([command])
         finally:
             self.release(connection)

@@ -102,23 +102,19 @@ class Router:
         # A random order spreads the share of a node that gets no reads over all the others.
         yield from sorted(nodes, key=lambda other: other.get_read_rank() + random.random())
 
-    def route_write(self, commands: Sequence[Command], precondition: Command | None = None) -> Any:
-        """`precondition` is a read that must succeed on the primary before `commands` are sent."""
+    def route_write(self, commands: Sequence[Command]) -> Any:
         retry = Retry(self.retry_timeout_s)
         while True:
             if node := self._find_primary(retry):
-                start_time, is_sent = time.monotonic(), False
+                start_time = time.monotonic()
                 try:
-                    if precondition:
-                        node.read_pool.execute([precondition], detects_closure=True)
-                    is_sent = True
                     return node.write_pool.execute(commands, detects_closure=True)
                 except TenantLimitError as error:
                     retry.record_error(node.address, error)
                 except (*NODE_ERRORS, IndeterminateError) as error:
                     self._primary = None
                     node.record_failure(time.monotonic() - start_time)
-                    if is_sent and isinstance(error, DisconnectedError | IndeterminateError):
+                    if isinstance(error, DisconnectedError | IndeterminateError):
                         node.write_pool.close_idle_connections()  # They probably share the cause.
                         raise IndeterminateError(f"the write may have committed; {node.address}: {error}") from error
                     retry.record_error(node.address, error)

@@ -117,7 +117,6 @@ class Session(Reader, Writer[int]):
         self._wait_ms = wait_ms
         self._max_proof_wait_ms = max_proof_wait_ms
         self._read_options = read_options
-        self._has_unverified_token = position > 0
 
     @property
     def position(self) -> int:
@@ -138,8 +137,7 @@ class Session(Reader, Writer[int]):
         finally:
             commands = transaction._take_commands()
         if commands:
-            replies = self._send_write([("MULTI",), *commands, ("EXEC",)])
-            self._advance_position(replies[0][0] if isinstance(replies[0], list) else replies[0])
+            replies = self._commit(commands)
             transaction.incremented_values = [reply[1] for reply in replies if isinstance(reply, list)]
 
     @contextmanager
@@ -159,17 +157,23 @@ class Session(Reader, Writer[int]):
     def read_changes(self, cursor: int, *, prefix: Data = b"", limit: int = 1000, wait: float = 1.0) -> ChangeBatch:
         """Returns up to `limit` records after the position `cursor`, of the tables whose names start with `prefix`.
 
-        It waits up to `wait` seconds for one. The session's later reads contain the returned changes.
+        It waits up to `wait` seconds for one. The session's later reads contain the returned changes. A batch that ends
+        at `cursor` means that there is none up to the session's position, nor any that is older than `max_staleness`.
         """
         if not 0 <= wait <= MAX_FEED_WAIT_S:
             raise ValueError(f"wait is {wait}, expected 0 to {MAX_FEED_WAIT_S:g} seconds")
         command = ("LOG.READ", cursor, "PREFIX", prefix, "LIMIT", limit, "WAIT", round(wait * 1000))
-        search_deadline = time.monotonic() + MAX_LONG_READ_S
+        start_time = time.monotonic()
+        search_deadline = start_time + MAX_LONG_READ_S
 
         def read_from_node(node: Node) -> Any:
             while True:
+                # LOG.READ checks only its cursor. It continues from the state of an earlier read on its connection.
+                check: Command | None = None
+                if self._read_options or self.position not in (0, cursor):
+                    check = ("TABLE.LIST", "LIMIT", 0, *self._get_read_options(False, start_time))
                 try:
-                    return node.read_pool.execute_wait(command)
+                    return node.read_pool.execute_wait(command, check)
                 except SnapshotLostError as error:  # Both have the code EXPIRED.
                     raise CursorExpiredError(str(error)) from None
                 except RefusalError as error:
@@ -178,9 +182,6 @@ class Session(Reader, Writer[int]):
                         raise
 
         batch = parse_change_batch(self._router.route_read(read_from_node, prefix))
-        # The reply says nothing about the session's token, which may be from another history.
-        if self._has_unverified_token and batch.cursor > self.position:
-            self._read(("TABLE.LIST", "LIMIT", 0), latest=False)
         if batch.cursor > self.position:
             self._advance_position(batch.cursor)
         return batch
@@ -223,27 +224,26 @@ class Session(Reader, Writer[int]):
         return result
 
     def _write(self, command: Command) -> int:
-        position: int = self._send_write([command])
-        self._advance_position(position)
+        position: int = self._commit([command])[0]
         return position
 
     def _write_increment(self, command: Command) -> int:
-        reply: list[int] = self._send_write([command])
-        self._advance_position(reply[0])
-        return reply[1]
+        value: int = self._commit([command])[0][1]
+        return value
 
-    def _send_write(self, commands: Sequence[Command]) -> Any:
-        # The write's position would replace a token that this database has to refuse with DIVERGED.
-        token_check = ("TABLE.LIST", "LIMIT", 0, "AFTER", self.position) if self._has_unverified_token else None
+    def _commit(self, commands: Sequence[Command]) -> list[Any]:
+        """Returns the reply of each command."""
+        # Without AFTER, the write's position would replace one that the database has lost.
         try:
-            return self._router.route_write(commands, token_check)
+            replies: list[Any] = self._router.route_write([("MULTI",), *commands, ("EXEC", "AFTER", self.position)])
         except PositionError as error:
             self._advance_position(error.position)
             raise
+        self._advance_position(replies[0][0] if isinstance(replies[0], list) else replies[0])
+        return replies
 
     def _advance_position(self, position: int) -> None:
         """Takes no lock, which a signal handler or a forked child could find held. Each set operation is atomic."""
-        self._has_unverified_token = False
         self._positions.add(position)
         for lower_position in sorted(self._positions.copy())[:-1]:
             self._positions.discard(lower_position)

@@ -197,8 +197,9 @@ NodeStatus Node::get_status() const {
   return status;
 }
 
-Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) {
-  ClientWrite write{client, std::move(transaction), term, start_time};
+Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time,
+                                       Position token) {
+  ClientWrite write{client, std::move(transaction), term, start_time, token};
   Future<WriteResult> future = write.reply.get_future();
   write_inbox_.add_write(std::move(write));
   return future;

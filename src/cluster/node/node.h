@@ -43,7 +43,8 @@ class Node final : public NodeApi {
   TenantRegistry& get_tenants() override { return *options_.tenants; }
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
-  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) override;
+  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time,
+                                   Position token) override;
   Future<FeedBatch> read_changes(FeedRequest request) override { return feed_.read_changes(std::move(request)); }
   Future<Status> promote() override;
   void record_client_contact() override { roles_.record_client_contact(environment_.control.get_time()); }

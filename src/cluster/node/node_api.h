@@ -88,9 +88,9 @@ class NodeApi {
   virtual void request_freshness(TimePoint time) = 0;
 
   // Completes within the write timeout, counted from `start_time`. A primary refuses it unless `term` is its own or
-  // kAnyTerm.
-  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term,
-                                           TimePoint start_time) = 0;
+  // kAnyTerm, and unless its log has the position `token`, as every log has 0.
+  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time,
+                                           Position token) = 0;
   // Completes at the latest a second after the request's deadline.
   virtual Future<FeedBatch> read_changes(FeedRequest request) = 0;
   // Completes when this node is the primary, or the attempt has failed.

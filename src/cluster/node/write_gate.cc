@@ -95,7 +95,7 @@ void WriteGate::execute_write(ClientWrite write) {
     return write.reply.set_value({kUnavailable, 0, "the log after the newest checkpoint is too long"});
   }
   components_.primary->get_sequencer().submit_write(write.client, std::move(write.transaction), std::move(write.reply),
-                                                    write.start_time, write.term);
+                                                    write.start_time, write.term, write.token);
 }
 
 WriteResult WriteGate::get_write_refusal() const {

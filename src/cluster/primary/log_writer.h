@@ -5,6 +5,7 @@
 
 #include "cluster/replication/log.h"
 #include "runtime/base/task_group.h"
+#include "storage/format/position_gaps.h"
 
 namespace fstore {
 
@@ -31,7 +32,10 @@ class LogWriter {
   LogWriter(LogAppender& appender, Position position, Callbacks callbacks);
 
   // The first record follows a gap of `length` positions. Requires that no record has been appended.
-  void set_gap_length(uint64_t length) { gap_length_ = length; }
+  void set_gap_length(uint64_t length) {
+    gap_length_ = length;
+    term_gap_ = {appended_position_, appended_position_ + length};
+  }
   // The caller bounds the size of the uncommitted records.
   // With `log_time_ms`, the record also sets the log time.
   Position append_record(const LogRecord& record, std::optional<uint64_t> log_time_ms = std::nullopt);
@@ -47,6 +51,10 @@ class LogWriter {
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
 
   [[nodiscard]] Position get_appended_position() const { return appended_position_; }
+  // False for a position after the last record, or in the gap before the first one.
+  [[nodiscard]] bool has_appended(Position position) const {
+    return position <= appended_position_ && (position <= term_gap_.start || position >= term_gap_.end);
+  }
   [[nodiscard]] Position get_sent_position() const { return sent_position_; }
   [[nodiscard]] const LogAppender& get_appender() const { return appender_; }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
@@ -75,6 +83,7 @@ class LogWriter {
   Position committed_position_;
   uint64_t committed_batch_count_ = 0;
   uint64_t gap_length_ = 0;  // Until a batch with records is sent.
+  PositionGap term_gap_;
   Callbacks callbacks_;
   std::deque<SegmentBuilder> closed_builders_;  // They precede builder_.
   size_t closed_bytes_ = 0;

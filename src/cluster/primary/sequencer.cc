@@ -77,7 +77,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
 }
 
 void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply, TimePoint start_time,
-                             Term term) {
+                             Term term, Position token) {
   const auto named =
       std::ranges::find_if(transaction, [](const Mutation& mutation) { return !mutation.table.empty(); });
   const TenantId tenant =
@@ -89,7 +89,7 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
   const TransactionSize size = measure_transaction(transaction);
   const auto [entry, is_new] = clients_.try_emplace(client, Client{client});
   Write& write = entry->second.writes.emplace_back(
-      Write{std::move(transaction), std::move(reply), request, size, client, start_time, term});
+      Write{std::move(transaction), std::move(reply), request, size, client, start_time, term, token});
   ++unanswered_count_;
   if (is_new) {
     client_tasks_.spawn(run_client(entry->second));
@@ -157,6 +157,12 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     // Only a successor's checkpoint can move the engine past this writer.
     if (replica_.engine.get_snapshot()->point.position != writer_.get_committed_position()) {
       co_return make_refusal("another node took over");
+    }
+    // As for every failure, the reply waits for a proof that no successor has issued that position.
+    if (write.token != 0 && !has_position(write.token)) {
+      turn->validation =
+          WriteResult{Outcome::kDiverged, 0,
+                      fmt::format("this database lacks the write at position {}; start a new session", write.token)};
     }
     if (std::holds_alternative<MissingPages>(turn->validation)) {
       overlay.reset();
@@ -385,6 +391,10 @@ void Sequencer::append_expirer_record(LogRecord record, std::forward_list<std::s
   entry.batch_index = writer_.request_batch();
 }
 
+bool Sequencer::has_position(Position position) const {
+  return writer_.has_appended(position) && replica_.engine.get_snapshot()->position_gaps->find_gap(position) == nullptr;
+}
+
 bool Sequencer::is_large(const Write& write) const {
   return write.size.drops_other_tables || (write.size.cpu_cost > replica_.slices.cost && write.transaction.size() > 1);
 }
@@ -517,7 +527,8 @@ std::vector<ClientWrite> Sequencer::abort_writes(uint64_t final_batch_count) {
 
 void Sequencer::take_write(Write& write, std::vector<ClientWrite>& output) {
   if (!write.reply) return;
-  output.push_back({write.client, std::move(write.transaction), write.term, write.start_time, std::move(*write.reply)});
+  output.push_back(
+      {write.client, std::move(write.transaction), write.term, write.start_time, write.token, std::move(*write.reply)});
   write.reply.reset();
   --unanswered_count_;
 }

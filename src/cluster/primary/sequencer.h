@@ -25,6 +25,7 @@ struct ClientWrite {
   Transaction transaction;
   Term term;  // See NodeApi::submit_write().
   TimePoint start_time;
+  Position token;  // See NodeApi::submit_write().
   Promise<WriteResult> reply;
 };
 
@@ -47,7 +48,7 @@ class Sequencer {
 
   // The write timeout counts from `start_time`. `term` is only kept for a write that is returned.
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
-                    TimePoint start_time = get_current_time(), Term term = 0);
+                    TimePoint start_time = get_current_time(), Term term = 0, Position token = 0);
   // The names after the next batch to commit, or null if it changes no schema.
   [[nodiscard]] const TableNames* find_batch_names() const;
   // Called after the engine has applied a committed batch.
@@ -92,6 +93,7 @@ class Sequencer {
     ClientId client = 0;
     TimePoint start_time;
     Term term = 0;
+    Position token = 0;
     std::unique_ptr<Prefetch> prefetch;
     std::unique_ptr<MemoryReservation> copy_memory;  // For `size.copied_bytes`.
   };
@@ -145,6 +147,7 @@ class Sequencer {
   Task<> watch_waiting_writes();
   void find_overloading_tenants();
   void send_reply(Reply& reply, WriteResult&& result);
+  [[nodiscard]] bool has_position(Position position) const;
   void take_write(Write& write, std::vector<ClientWrite>& output);
   void abandon_sequenced_write(SequencedWrite& sequenced, std::string reason);
 

@@ -131,6 +131,7 @@ struct WriteResult {
     kNotInteger,     // `detail` is the table's name and `key` that of the row, as for the following two.
     kOutOfBounds,
     kConflict,
+    kDiverged,       // The log lacks the write's token. `detail` is the reason.
     kReadOnly,       // `detail` is the primary's address, empty if unknown.
     kLoading,        // `detail` is the reason, as for the following two.
     kUnavailable,    // Certainly not applied.

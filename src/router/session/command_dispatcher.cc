@@ -92,7 +92,7 @@ bool CommandDispatcher::try_start_write(const Request& request) {
   RoutedRequest* write = try_add_request(RequestType::kWrite, request.read.arrival_time);
   if (write == nullptr) return false;
   if (const std::unique_ptr<OpenTransaction> transaction = std::move(transaction_)) {
-    transaction->fill_commit(*write);
+    transaction->fill_commit(*write, request.get_write_token());
   } else {
     append_write(*request.command, request.arguments, client_.database, write->bytes);
     if (request.is_string_command()) write->call_database = client_.database;

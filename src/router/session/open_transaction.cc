@@ -70,11 +70,15 @@ std::string OpenTransaction::finish_validation(const RoutedRequest& request) {
   return replies;
 }
 
-void OpenTransaction::fill_commit(RoutedRequest& request) {
+void OpenTransaction::fill_commit(RoutedRequest& request, Position token) {
   request.bytes.swap(bytes_);
   request.tenants = tenants_;
   request.call_database = call_database_;
-  client::append_command(request.bytes, {"EXEC"});
+  if (token == 0) {
+    client::append_command(request.bytes, {"EXEC"});
+  } else {
+    client::append_command(request.bytes, {"EXEC", "AFTER", std::to_string(token)});
+  }
   request.reply_count = command_count_ + 2;
   request.acknowledged_count = answered_count_ + 1;
 }

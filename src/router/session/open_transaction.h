@@ -29,8 +29,8 @@ class OpenTransaction {
   void fill_validation(RoutedRequest& request);
   // Returns the client's replies. It aborts the transaction if one is an error.
   std::string finish_validation(const RoutedRequest& request);
-  // The transaction is not used afterwards.
-  void fill_commit(RoutedRequest& request);
+  // `token` is that of EXEC, or 0. The transaction is not used afterwards.
+  void fill_commit(RoutedRequest& request, Position token);
 
  private:
   std::string bytes_;  // Starts with MULTI.

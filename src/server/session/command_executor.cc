@@ -206,7 +206,7 @@ Wait CommandExecutor::execute_write(const Request& request) {
   const Command& command = *request.command;
   if (command.group == CommandGroup::kTransaction) {
     if (command.id == CommandId::kExec) writer_.authorize_transaction(login_.get_permissions());
-    reject_if_failed(writer_.execute_transaction_command(command, request.read.arrival_time, get_reply_writer()));
+    reject_if_failed(writer_.execute_transaction_command(request, get_reply_writer()));
   } else if (reader_.get_session().is_in_snapshot()) {
     reject_request(describe_snapshot_conflict(command));
   } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner(request.get_table()))) {

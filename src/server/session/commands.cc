@@ -33,7 +33,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ROW.EXPIRE", kRowExpire, kWrite, 4, "Sets or removes the deadline of a row."},
     {"ROW.TTL", kRowTimeToLive, kRead, -3, "Returns the milliseconds until a row expires."},
     {"MULTI", kMulti, kTransaction, 1, "Starts a transaction."},
-    {"EXEC", kExec, kTransaction, 1, "Commits the queued writes atomically."},
+    {"EXEC", kExec, kTransaction, -1, "Commits the queued writes atomically."},
     {"DISCARD", kDiscard, kTransaction, 1, "Discards the queued writes."},
     {"MGET", kString, kRead, -2, "Returns the values of several keys.", StringCommand::kMultiGet},
     {"EXISTS", kString, kRead, -2, "Counts the given keys that exist.", StringCommand::kExists},

@@ -10,6 +10,11 @@ constexpr size_t kChunkBytes = 64 * kKiB;
 // With the string's terminator, the largest size that the allocator serves from slabs.
 constexpr size_t kMaxReservedBytes = 14 * kKiB - 1;
 
+Result<Position> parse_write_token(Arguments arguments) {
+  if (arguments.size() != 3 || !is_keyword(arguments[1], "AFTER")) return make_arity_error("EXEC");
+  return parse_unsigned_integer("AFTER", arguments[2]);
+}
+
 }  // namespace
 
 Request::Request(Arguments request_arguments, TimePoint arrival_time)
@@ -30,6 +35,14 @@ void Request::parse_command() {
     Status parsed = command->is_string_command() ? parse_string_read(command->string_command, arguments, read)
                                                  : parse_read_request(command->id, arguments, read);
     if (!parsed) status = std::move(parsed);
+  } else if (command->id == CommandId::kExec && arguments.size() > 1) {
+    const Result<Position> token = parse_write_token(arguments);
+    if (token) {
+      read.options.after = *token;
+    } else {
+      command = nullptr;
+      status = tl::unexpected(token.error());
+    }
   }
 }
 

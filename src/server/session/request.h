@@ -29,6 +29,8 @@ struct Request {
   // For input that is no request.
   Request(Error error, bool is_fatal, TimePoint arrival_time);
 
+  // The position of EXEC's option AFTER, or 0.
+  [[nodiscard]] Position get_write_token() const { return read.options.after.value_or(0); }
   [[nodiscard]] bool is_valid_read() const {
     return command != nullptr && command->group == CommandGroup::kRead && status;
   }

@@ -65,7 +65,8 @@ Status SessionWriter::execute_write(const Request& request, ReplyWriter writer) 
   return {};
 }
 
-Status SessionWriter::execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer) {
+Status SessionWriter::execute_transaction_command(const Request& request, ReplyWriter writer) {
+  const Command& command = *request.command;
   if (command.id == CommandId::kMulti) {
     if (multi_) {
       writer.write_error("ERR MULTI calls can not be nested");  // As in Redis, the transaction stays valid.
@@ -85,7 +86,7 @@ Status SessionWriter::execute_transaction_command(const Command& command, TimePo
     writer.write_array_header(0);
   } else {
     multi->builder.get_reply_format().is_exec = true;
-    submit_write(multi->builder, arrival_time);
+    submit_write(multi->builder, request.read.arrival_time, request.get_write_token());
   }
   return {};
 }
@@ -98,14 +99,14 @@ void SessionWriter::authorize_transaction(const Permissions& permissions) {
   if (multi_ && multi_->have_rights_changed && !multi_->builder.is_permitted(permissions)) abort_transaction();
 }
 
-void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_time) {
+void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_time, Position token) {
   worker_.counters.writes.increment();
   Transaction transaction = builder.take_transaction();
   WriteUsage usage = measure_usage(transaction, worker_.tenants);
   const TimePoint start_time = get_start_time(arrival_time);
   builder.get_reply_format().protocol = client_.protocol;
   writes_.add_write(
-      worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time),
+      worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time, token),
       std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(usage), start_time);
 }
 

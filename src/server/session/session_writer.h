@@ -29,7 +29,7 @@ class SessionWriter {
   void reset_memory_wait() { memory_wait_duration_ = {}; }
   // For CommandGroup::kWrite and kTransaction. On failure they write nothing, and the caller rejects the request.
   Status execute_write(const Request& request, ReplyWriter writer);
-  Status execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer);
+  Status execute_transaction_command(const Request& request, ReplyWriter writer);
 
   [[nodiscard]] bool is_in_transaction() const { return multi_ != nullptr; }
   // Makes the EXEC of an open transaction fail.
@@ -63,7 +63,7 @@ class SessionWriter {
   [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time) const {
     return writes_.get_start_time(arrival_time) - memory_wait_duration_;
   }
-  void submit_write(TransactionBuilder& builder, TimePoint arrival_time);
+  void submit_write(TransactionBuilder& builder, TimePoint arrival_time, Position token = 0);
 
   SessionWorker& worker_;
   const ClientState& client_;

@@ -51,6 +51,8 @@ std::string describe_write_failure(const WriteResult& result) {
                          result.position, kMaxCopiedValueBytes);
     case Outcome::kNeedsUpgrade:
       return "ERR rows with deadlines need stored format 5; run fstore upgrade";
+    case Outcome::kDiverged:
+      return "DIVERGED " + result.detail;
     case Outcome::kReadOnly:
       return fmt::format("READONLY primary={} this node is not the primary",
                          result.detail.empty() ? "unknown" : result.detail);

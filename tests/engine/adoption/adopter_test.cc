@@ -149,7 +149,7 @@ class StarvedAdopterTest : public AdopterTest {
         transaction.push_back({Mutation::Type::kPutRow, get_table_name(index), "key", "value"});
       }
       get_cluster().get_scheduler().wait_for_future(get_node(0).get_node().submit_write(
-          1, std::move(transaction), kAnyTerm, get_node(0).get_node().get_control_executor().get_time()));
+          1, std::move(transaction), kAnyTerm, get_node(0).get_node().get_control_executor().get_time(), /*token=*/0));
       wait_for_checkpoint();
     }
     get_node(1).get_executor(ExecutorRole::kAdoption).set_preemption([] { return 200ms; });

@@ -27,7 +27,7 @@ class FakeNode final : public NodeApi {
   [[nodiscard]] NodeStatus get_status() const override { return status; }
   void request_freshness(TimePoint time) override { requested_time = std::max(requested_time, time); }
   Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction, Term /*term*/,
-                                   TimePoint /*start_time*/) override {
+                                   TimePoint /*start_time*/, Position /*token*/) override {
     return writes.emplace_back(std::move(transaction)).promise.get_future();
   }
   Future<FeedBatch> read_changes(FeedRequest /*request*/) override {

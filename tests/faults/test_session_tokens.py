@@ -1,0 +1,84 @@
+"""A session learns that its write is lost, whatever its next request is."""
+
+import pytest
+
+import fstore
+from harness.client import get_error_code
+from harness.ports import format_address
+from harness.router import start_router
+from harness.waiting import TIMEOUT_S, wait_until
+
+TIMEOUTS = {"read_timeout": TIMEOUT_S, "write_timeout": TIMEOUT_S, "retry_timeout": TIMEOUT_S}
+
+pytestmark = pytest.mark.page_store
+
+
+def lose_next_write(cluster, primary, write):
+    primary.store_proxy.reject_requests("PUT", status=503)
+    result = write()
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    primary.store_proxy.heal()
+    cluster.accept_loss_of_log()
+    primary.restart()
+    primary.wait_until_primary()
+    return result
+
+
+@pytest.fixture
+def primary(cluster):
+    node = cluster.start_primary(use_proxies=True, create_history="24h")
+    if not cluster.log_nodes:
+        cluster.enable_log_nodes()
+    node.wait_for_checkpoint(node.connect().write("TABLE.CREATE", "orders"))
+    return node
+
+
+@pytest.mark.parametrize("is_routed", [False, True], ids=["direct", "routed"])
+def test_transaction_checks_its_token(cluster, primary, is_routed):
+    stored_token = primary.get_info()["applied_position"]
+    lost_token = lose_next_write(cluster, primary, lambda: primary.connect().write("ROW.PUT", "orders", "1", "paid"))
+    client = (start_router(cluster) if is_routed else primary).connect()
+
+    def commit_after(token):
+        return client.call_pipelined([["MULTI"], ["ROW.INCRBY", "orders", "n", 1], ["EXEC", "AFTER", token]])[-1]
+
+    assert get_error_code(commit_after(lost_token)) == "DIVERGED"  # Before the first record of the term.
+    [[position, value]] = commit_after(stored_token)
+    assert value == 1
+    assert [get_error_code(commit_after(token)) for token in (lost_token, position + 1)] == ["DIVERGED"] * 2
+    assert commit_after(position) == [[position + 1, 2]]
+
+    assert get_error_code(commit_after("soon")) == "ERR"
+    assert get_error_code(client.call("EXEC")) == "EXECABORT"
+
+
+@pytest.mark.parametrize("request_name", ["write", "feed"])
+def test_open_python_session_learns_of_its_lost_write(cluster, primary, request_name):
+    with fstore.Client(format_address(primary.peer_proxy.port), **TIMEOUTS) as client:
+        session = client.create_session()
+        lose_next_write(cluster, primary, lambda: session.put("orders", "1", "paid"))
+        position = primary.connect().write("ROW.PUT", "orders", "2", "open")
+        requests = {"write": lambda: session.put("orders", "3", "sent"), "feed": lambda: session.read_changes(position)}
+        with pytest.raises(fstore.DivergedError):
+            requests[request_name]()
+        assert primary.connect().read_latest("ROW.GET", "orders", "3") is None
+
+
+@pytest.mark.parametrize("bound", ["position", "max_staleness"])
+def test_python_feed_of_an_isolated_follower_does_not_report_caught_up(cluster, bound):
+    primary = cluster.start_primary(use_proxies=True, create_history="24h")
+    follower = cluster.start_follower(use_proxies=True)
+    writer = primary.connect()
+    cursor = writer.write("TABLE.CREATE", "orders")
+    follower.wait_for_checkpoint(cursor)
+    primary.peer_proxy.block()
+    follower.store_proxy.block()
+    position = writer.write("ROW.PUT", "orders", "1", "paid")
+    wait_until(lambda: follower.get_info()["staleness_ms"] > 1500, "the follower is stale")
+    with fstore.Client(follower.address, read_timeout=TIMEOUT_S, retry_timeout=0) as client:
+        session = (
+            client.create_session(str(position)) if bound == "position" else client.create_session(max_staleness=1)
+        )
+        with pytest.raises(fstore.UnavailableError, match="BEHIND" if bound == "position" else "STALE"):
+            session.read_changes(cursor)
