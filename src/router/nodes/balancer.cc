@@ -224,8 +224,8 @@ Backend* Balancer::choose_between(Backend* first, Backend* second, double prefer
   return fraction * (first_share + get_share(*second)) < first_share ? first : second;
 }
 
-bool Balancer::is_overloaded(const Backend& node) const {
-  if (node.outstanding_count <= kLoadTolerance) return false;
+bool Balancer::is_overloaded(const Backend& node, size_t ignored_count) const {
+  if (node.outstanding_count <= kLoadTolerance + ignored_count) return false;
   size_t total_count = 0;
   size_t node_count = 0;
   for (const Backend* other : usable_) {
@@ -233,7 +233,7 @@ bool Balancer::is_overloaded(const Backend& node) const {
     total_count += other->outstanding_count;
     ++node_count;
   }
-  return (node.outstanding_count - kLoadTolerance) * node_count > 2 * total_count;
+  return (node.outstanding_count - kLoadTolerance - ignored_count) * node_count > 2 * total_count;
 }
 
 Backend* Balancer::find_alternative(Affinity affinity, BackendMask excluded, Position position) const {

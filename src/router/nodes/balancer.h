@@ -44,8 +44,8 @@ class Balancer {
   [[nodiscard]] bool accepts_retry(const Backend* node) const {
     return node != nullptr && (node->is_healthy() || (node->rank == Rank::kUnready && best_rank_ == Rank::kUnready));
   }
-  // True if `node` has far more outstanding reads than the others.
-  [[nodiscard]] bool is_overloaded(const Backend& node) const;
+  // True if `node` has far more outstanding reads than the others, apart from `ignored_count` of them.
+  [[nodiscard]] bool is_overloaded(const Backend& node, size_t ignored_count = 0) const;
 
   [[nodiscard]] Duration get_hedge_delay(LatencyClass type) const { return hedge_delays_[static_cast<size_t>(type)]; }
   void record_latency(Backend& node, LatencyClass type, Duration latency) const;

@@ -27,6 +27,7 @@ Link::Link(UpstreamPool& pool, Backend& node, size_t index)
 }
 
 size_t Link::get_load() const {
+  if (has_timed_out_) return SIZE_MAX;
   const size_t request_count = upstreams_.size() - idle_upstreams_.size();
   return request_count + (output_.empty() ? kBatchingPreference : 0) + (is_late_ || !stream_ ? kUnresponsiveLoad : 0);
 }
@@ -104,7 +105,7 @@ void Link::send_frame(const Frame& frame) {
 void Link::receive_bytes(std::string_view bytes) {
   receive_time_ = node_->receive_time = pool_.update_time();
   ping_time_.reset();
-  is_late_ = false;
+  is_late_ = has_timed_out_ = false;
   if (bytes.size() < kMaxNodeReceiveBytes / 2) steady_time_ = receive_time_;
   reader_.set_input(bytes);
   for (std::optional<Frame> frame; !is_closed_ && (frame = reader_.read_frame());) receive_frame(*frame);
@@ -164,6 +165,7 @@ void Link::send_ping() {
 void Link::check_health() {
   if (!stream_) return;
   const TimePoint now = pool_.get_time();
+  has_timed_out_ = ping_time_ && now - receive_time_ >= kNodeTimeout;
   // The link is lost without an error only if the node answers elsewhere.
   if (ping_time_ && (node_->is_silent || now - node_->receive_time > kNodeTimeout / 3)) ping_time_ = now;
   if (ping_time_ && now - *ping_time_ >= kNodeTimeout + node_->round_trip_time) return fail(Failure::kLost);

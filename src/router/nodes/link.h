@@ -21,6 +21,8 @@ class Link final : private Stream::Handler {
   [[nodiscard]] size_t get_index() const { return index_; }
   [[nodiscard]] bool is_connected() const { return stream_ != nullptr; }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // True if a ping is unanswered, and nothing has arrived for kNodeTimeout.
+  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
   [[nodiscard]] bool is_in_use() const { return upstreams_.size() > idle_upstreams_.size(); }
   // A new request goes to the link with the lowest one.
   [[nodiscard]] size_t get_load() const;
@@ -78,6 +80,7 @@ class Link final : private Stream::Handler {
   TimePoint steady_time_ = kDistantPast;
   std::optional<TimePoint> ping_time_;  // Nothing has arrived since.
   bool is_late_ = false;
+  bool has_timed_out_ = false;
   bool is_saturated_ = false;  // As the node has reported.
   bool is_draining_ = false;
   bool is_closed_ = false;

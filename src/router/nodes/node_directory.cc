@@ -17,6 +17,8 @@ constexpr Duration kEjectionDelayPerRead = 50us;
 constexpr Duration kSilentSupersessionDelay = 100ms;
 // The same if it still answers. In a planned switchover, it refuses the writes that it holds once it has read the root.
 constexpr Duration kSupersessionDelay = 1500ms;
+// The default --write-timeout. A longer absence of the primary is an outage, even if it was planned.
+constexpr Duration kMaxSwitchoverDuration = 10s;
 // The choice of the database waits this long for seeds that have neither answered nor failed.
 constexpr Duration kSeedTimeout = 500ms;
 
@@ -190,7 +192,7 @@ void NodeDirectory::handle_probe_failure(Backend& node, const Error& error) {
 }
 
 bool NodeDirectory::is_switchover_pending() const {
-  if (primary_ != nullptr) return false;
+  if (primary_ != nullptr || get_current_time() - primary_loss_time_ >= kMaxSwitchoverDuration) return false;
   // A stopping primary may exit before its successor has completed the takeover.
   if (handover_term_ == term_ && term_ > last_primary_term_) return true;
   return std::ranges::any_of(backends_, [this](const auto& node) {

@@ -105,7 +105,8 @@ void Upstream::set_client_host(std::string_view host) { link_.send_frame({FrameT
 void Upstream::shorten_waits() { link_.send_frame({FrameType::kShortenWaits, id_}); }
 
 void Upstream::release() {
-  if (is_closed_ || !is_reusable_ || !attempts_.empty() || link_.is_draining()) return close();
+  // A node can refuse a request before it has received all of it.
+  if (is_closed_ || !is_reusable_ || !attempts_.empty() || !output_.empty() || link_.is_draining()) return close();
   owner_ = nullptr;
   set_receiving(true);
   link_.return_upstream(*this);
@@ -131,11 +132,19 @@ void Upstream::receive_frame(const Frame& frame) {
     max_received_bytes_ = frame.number;
     return fail(frame.type == FrameType::kClose ? Failure::kLost : Failure::kLoginRefused);
   }
+  if (frame.type == FrameType::kKill) {
+    max_received_bytes_ = frame.number;
+    is_reusable_ = false;
+    // Otherwise it was meant for the stream's previous owner.
+    if (owner != nullptr && was_connected()) owner->close_session();
+    return;
+  }
   if (frame.type == FrameType::kWindow) {
     send_credit_bytes_ += std::min<uint64_t>(frame.number, kMaxWindowBytes);
     if (output_.empty()) return;
     flush_output();
-    if (!is_timed(attempts_.front())) start_time_ = now;  // A stream that transmits a large request is not stalled.
+    // A stream that transmits a large request is not stalled.
+    if (!attempts_.empty() && !is_timed(attempts_.front())) start_time_ = now;
   } else if (frame.type == FrameType::kData) {
     const TimePoint due_time = attempts_.empty() ? now : attempts_.front().send_time + node_.round_trip_time;
     if (now - std::max(std::exchange(receive_time_, now), due_time) > kMaxTransitDelay) gap_end_time_ = now;

@@ -59,6 +59,8 @@ void UpstreamPool::expire_accounts() {
 
 Upstream& UpstreamPool::acquire_upstream(Account* account, Protocol protocol, Backend& node, Upstream::Owner& owner) {
   Link* link = find_link(node);
+  // Such a link stays open for the replies that may still arrive, but a new one is more likely to work.
+  if (link != nullptr && link->has_timed_out() && get_links(node).size() < kMaxLinkCount) link = nullptr;
   return (link != nullptr ? *link : add_link(node)).acquire_upstream(account, protocol, owner);
 }
 

@@ -147,7 +147,7 @@ bool ClientSession::start_next_request() {
 bool ClientSession::is_small_write(const Request& request, size_t byte_count) const {
   return request.command != nullptr &&
          (request.command->group == CommandGroup::kWrite || request.command->group == CommandGroup::kTransaction) &&
-         dispatcher_.get_memory_bytes() + byte_count <= kMaxBytesWithoutTurn;
+         dispatcher_.get_memory_bytes() + byte_count <= kMaxBytesWithoutTurn && !dispatcher_.may_return_values(request);
 }
 
 bool ClientSession::has_capacity() const {
@@ -189,9 +189,10 @@ void ClientSession::update_flow_control() {
                          has_finished_request, context.get_time());
 
   // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
-  // That of a write is smaller than the request that it releases, and must not be lost with its connection.
+  // That of a write without values is smaller than the request that it releases, so it never waits.
   const bool has_writes = dispatcher_.has_writes();
-  const bool admits_next_reply = has_writes || (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
+  const bool has_small_replies = has_writes && !dispatcher_.expects_written_values();
+  const bool admits_next_reply = has_small_replies || (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
   if (!admits_next_reply) dispatcher_.cancel_hedges();
   const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {

@@ -44,6 +44,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   [[nodiscard]] bool has_output_backlog() const override;
   [[nodiscard]] bool is_waiting_for_client() const override;
   void evict_client() override;
+  void close() override;
 
   // Returns true if it has started any.
   bool start_requests();
@@ -58,7 +59,6 @@ class ClientSession final : public SessionState, private Stream::Handler {
   void update_login_timer();
   void finish_session();
   void linger_until(TimePoint deadline);
-  void close();
 
   Owner& owner_;
   std::unique_ptr<Stream> stream_;  // Null once the session is closed.

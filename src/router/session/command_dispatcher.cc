@@ -66,9 +66,9 @@ bool CommandDispatcher::try_start_read(const Request& request) {
   if (read == nullptr) return false;
   if (request.is_string_command()) {
     read->call_database = client_.database;
-    store_string_read(request.arguments, request.read, user_, session_.context.affinities, *read);
+    store_string_read(request, user_, session_.context.affinities, *read);
   } else {
-    store_read(request.arguments, request.read, session_.context.affinities, *read);
+    store_read(request, session_.context.affinities, *read);
     add_read_tenants(request.read, get_tenant_rule(), read->tenants);
   }
   if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
@@ -87,10 +87,16 @@ bool CommandDispatcher::try_check_login(TimePoint arrival_time) {
   return false;
 }
 
+bool CommandDispatcher::may_return_values(const Request& request) const {
+  if (!transaction_) return returns_values(*request.command, request.arguments);
+  return request.command->id == CommandId::kExec && transaction_->has_values();
+}
+
 // Also for EXEC.
 bool CommandDispatcher::try_start_write(const Request& request) {
   RoutedRequest* write = try_add_request(RequestType::kWrite, request.read.arrival_time);
   if (write == nullptr) return false;
+  const bool has_values = may_return_values(request);
   if (const std::unique_ptr<OpenTransaction> transaction = std::move(transaction_)) {
     transaction->fill_commit(*write, request.get_write_token());
   } else {
@@ -98,6 +104,7 @@ bool CommandDispatcher::try_start_write(const Request& request) {
     if (request.is_string_command()) write->call_database = client_.database;
     add_write_tenants(*request.command, request.arguments, get_tenant_rule(), write->tenants);
   }
+  if (has_values) value_end_sequence_ = pipeline_.get_end_sequence();
   pipeline_.update_memory(*write);
   session_.context.counters.writes.increment();
   return true;

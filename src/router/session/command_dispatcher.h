@@ -26,12 +26,16 @@ class CommandDispatcher {
   void advance_requests();
 
   // False while the requests in progress determine how or where the next one is executed.
-  [[nodiscard]] bool can_start_request() const {
+  [[nodiscard]] bool can_start_request() {
     if (held_rejection_) return false;
     if (pipeline_.is_empty()) return true;
     return type_ == RequestType::kRead ? reads_.can_start_read() : type_ < RequestType::kSnapshotBegin;
   }
   [[nodiscard]] bool has_writes() const { return !pipeline_.is_empty() && type_ == RequestType::kWrite; }
+  // True if a write in progress can have a reply of any size, like a read.
+  [[nodiscard]] bool expects_written_values() const { return value_end_sequence_ > pipeline_.get_first_sequence(); }
+  // The same for `request`, which is a write or belongs to a transaction, if it starts next.
+  [[nodiscard]] bool may_return_values(const Request& request) const;
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] bool is_in_transaction() const { return transaction_ != nullptr; }
   // True if the session closes after the replies to the started requests.
@@ -81,6 +85,7 @@ class CommandDispatcher {
   SessionState& session_;
   Pipeline& pipeline_;
   RequestType type_ = RequestType::kRead;  // Of the requests in the pipeline that are not local.
+  uint64_t value_end_sequence_ = 0;        // Follows that of the last write that returns values.
   bool is_authenticated_;
   bool is_closing_ = false;
   bool are_waits_shortened_ = false;

@@ -39,6 +39,7 @@ void OpenTransaction::add_command(const Command& command, Arguments arguments, u
   argument_bytes_ += count_argument_bytes(arguments);
   mutation_count_ += TransactionBuilder::count_mutations(command, arguments);
   ++command_count_;
+  has_values_ = has_values_ || returns_values(command, arguments);
   if (command.is_string_command()) call_database_ = database;
   append_write(command, arguments, database, bytes_);
 }

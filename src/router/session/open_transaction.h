@@ -22,6 +22,7 @@ class OpenTransaction {
 
   [[nodiscard]] bool is_empty() const { return command_count_ == 0; }
   [[nodiscard]] bool is_aborted() const { return is_aborted_; }
+  [[nodiscard]] bool has_values() const { return has_values_; }
   [[nodiscard]] bool has_unanswered_commands() const { return answered_count_ < command_count_; }
   [[nodiscard]] size_t get_memory_bytes() const { return bytes_.size(); }
 
@@ -42,6 +43,7 @@ class OpenTransaction {
   uint32_t command_count_ = 0;
   uint32_t answered_count_ = 0;
   bool is_aborted_ = false;
+  bool has_values_ = false;  // In the reply to EXEC.
 };
 
 }  // namespace fstore::router

@@ -1,7 +1,5 @@
 #include "router/session/read_encoding.h"
 
-#include <fmt/format.h>
-
 #include <bit>
 
 #include "router/session/string_calls.h"
@@ -19,19 +17,29 @@ LatencyClass get_latency_class(const ReadRequest& read) {
   return is_small ? LatencyClass::kSmall : LatencyClass::kLarge;
 }
 
-// The index of the first option or clause.
-size_t find_options(Arguments arguments, const ReadRequest& read) {
-  if (!read.rows.empty()) return static_cast<size_t>(read.rows.data() - arguments.data()) + read.rows.size();
-  return read.table.empty() ? 1 : 2;
-}
-
 bool is_any_keyword(std::string_view text, std::initializer_list<std::string_view> keywords) {
   return std::ranges::any_of(keywords, [&](std::string_view keyword) { return is_keyword(text, keyword); });
 }
 
+// Returns the range of `argument` in `request.bytes`.
+ByteRange store_argument(std::string_view argument, RoutedRequest& request) {
+  constexpr size_t kLineEndBytes = 2;
+  ++request.argument_count;
+  client::append_argument(request.bytes, argument);
+  return {static_cast<uint32_t>(request.bytes.size() - kLineEndBytes - argument.size()),
+          static_cast<uint32_t>(argument.size())};
+}
+
+void store_arguments(Arguments arguments, RoutedRequest& request) {
+  for (const std::string_view argument : arguments) store_argument(argument, request);
+}
+
 }  // namespace
 
-void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request) {
+void store_read(const Request& parsed, AffinityClassifier& affinities, RoutedRequest& request) {
+  const Arguments arguments = parsed.arguments;
+  const ReadRequest& read = parsed.read;
+  request.command = parsed.command;
   request.options = read.options;
   request.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
   request.latency_class = get_latency_class(read);
@@ -39,29 +47,33 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   // Any node is as good as another for a read without a table.
   request.affinity = table.empty() ? Affinity{static_cast<uint64_t>(request.arrival_time.time_since_epoch().count())}
                                    : affinities.classify_read(table);
-  const auto append_arguments = [&](Arguments part) {
-    request.argument_count += static_cast<uint32_t>(part.size());
-    for (const std::string_view argument : part) client::append_argument(request.bytes, argument);
-  };
-  append_arguments(arguments.first(find_options(arguments, read)));
+  store_arguments(arguments.first(read.type == ReadRequest::Type::kMultiGet ? 2 : 1), request);
+  if (!table.empty()) request.table = store_argument(table, request);
+  if (!read.rows.empty()) {
+    request.key = store_argument(read.rows[1], request);
+    store_arguments(read.rows.subspan(2), request);
+  }
   for (Arguments rest = arguments.subspan(request.argument_count); !rest.empty();) {
     const Arguments option = rest.first(is_any_keyword(rest[0], {"LATEST", "REV", "KEYSONLY", "BARRIER"}) ? 1 : 2);
     // The router has checked SNAPSHOT, and append_read() adds the others.
     if (!is_any_keyword(rest[0], {"SNAPSHOT", "AFTER", "TOKEN", "MAXSTALE", "WAIT", "BARRIER"}))
-      append_arguments(option);
+      store_arguments(option, request);
     rest = rest.subspan(option.size());
   }
 }
 
-void store_string_read(Arguments arguments, const ReadRequest& read, std::string_view user,
-                       AffinityClassifier& affinities, RoutedRequest& request) {
+void store_string_read(const Request& parsed, std::string_view user, AffinityClassifier& affinities,
+                       RoutedRequest& request) {
+  const ReadRequest& read = parsed.read;
+  request.command = parsed.command;
   request.options = read.options;
   request.latency_class = get_latency_class(read);
   request.affinity = affinities.classify_read(user);
   // Another node would have to search for the cursor.
   if (read.scan_result == ReadRequest::ScanResult::kMatchingKeys) request.affinity.is_hot = false;
-  request.argument_count = static_cast<uint32_t>(arguments.size());
-  for (const std::string_view argument : arguments) client::append_argument(request.bytes, argument);
+  store_argument(parsed.arguments.front(), request);
+  if (!read.rows.empty()) request.key = store_argument(parsed.arguments[1], request);
+  store_arguments(parsed.arguments.subspan(request.argument_count), request);
 }
 
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
@@ -85,13 +97,6 @@ void append_read(const RoutedRequest& request, const ReadOptions& options, std::
 }
 
 SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_time, TimePoint now) {
-  // The command's name, the count of ROW.MGET, and the first table and key.
-  const size_t count = std::min<size_t>(request.argument_count, 4);
-  const std::string bytes = fmt::format("*{}\r\n{}", count, request.bytes.substr(0, 2 * kMaxKeyBytes + kKiB));
-  std::vector<std::string_view> arguments;
-  RequestParser().parse_request(bytes, arguments);
-  const Command& command = *find_command(arguments.front());
-  const size_t table_index = command.id == CommandId::kRowMultiGet ? 2 : 1;
   const TimePoint start_time = std::max({request.arrival_time, request.start_time, previous_time});
   SlowRead entry{
       .end_time = now,
@@ -99,10 +104,11 @@ SlowRead describe_slow_read(const RoutedRequest& request, TimePoint previous_tim
       .earlier_requests_wait = start_time - request.arrival_time,
       .waits = {.pages = now - start_time},
       .page_source = std::has_single_bit(request.tried_nodes) || request.tried_nodes == 0 ? "node" : "several-nodes",
-      .command = command.name};
-  if (command.name.starts_with("ROW.")) entry.table = arguments[table_index];
-  if (command.name.ends_with("GET"))
-    entry.key = arguments[command.is_string_command() ? 1 : table_index + 1].substr(0, SlowRead::kMaxKeyBytes);
+      .command = request.command->name};
+  if (const auto& table = request.table) entry.table = request.bytes.substr(table->offset, table->byte_count);
+  if (const auto& key = request.key; key && request.command->name.ends_with("GET")) {
+    entry.key = request.bytes.substr(key->offset, std::min<size_t>(key->byte_count, SlowRead::kMaxKeyBytes));
+  }
   return entry;
 }
 

@@ -20,7 +20,7 @@ constexpr std::string_view kExpiredReply = "-EXPIRED the router lost the snapsho
 
 }  // namespace
 
-bool ReadForwarder::can_start_read() const {
+bool ReadForwarder::can_start_read() {
   if (upstreams_.empty()) return true;
   // Sending it to another node now would save one round trip, and probably cost a retry.
   if (upstreams_.size() > 1 || session_.pipeline.get_requests().back()->position) return false;
@@ -29,8 +29,12 @@ bool ReadForwarder::can_start_read() const {
   Balancer& balancer = context_.balancer;
   const bool is_spare = node.is_healthy() && !balancer.is_slow_spare(node);
   if (!balancer.is_active(node) && (!is_spare || !balancer.is_fleet_full(context_.get_time()))) return false;
-  if (is_pipeline_recent() || context_.overload.is_sheddable(session_.admission)) return true;
-  if (balancer.is_overloaded(node)) return false;
+  if (context_.overload.is_sheddable(session_.admission)) return true;
+  if (is_leaving_node_) return false;
+  if (is_pipeline_recent()) return true;
+  // The pipeline's own reads would move with it.
+  is_leaving_node_ = balancer.is_overloaded(node, upstreams_.front()->get_attempts().size());
+  if (is_leaving_node_) return false;
   return !node.is_at_limit() || balancer.find_spare_node(context_.get_time()) == nullptr;
 }
 
@@ -52,6 +56,7 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
     session_.waits.limit_pinned_credit(request, pinned_upstream_->get_node(), now);
     return add_attempt(request, *pinned_upstream_);
   }
+  if (upstreams_.empty()) is_leaving_node_ = false;
   // A consumer of the log stays on the node that has read ahead for it.
   Backend* node = request.type == RequestType::kLogRead ? context_.balancer.find_alternative(request.affinity, 0)
                   : upstreams_.empty()                  ? context_.balancer.choose_node(request.affinity, now)
@@ -61,7 +66,7 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
     has_unsent_request_ = true;
   } else if (request.type == RequestType::kRead &&
              !context_.overload.try_admit_read(session_.admission, request.affinity.tenant_hash, *node,
-                                               now - request.arrival_time)) {
+                                               get_fleet_delay(request))) {
     context_.counters.shed_reads.increment();
     session_.pipeline.hold_reply(request, "-UNAVAILABLE the nodes are overloaded\r\n");
   } else {
@@ -414,7 +419,8 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
     session_.proof_time = std::max(session_.proof_time, request.proof_time);
     has_delivered_read_ = true;
     if (request.type == RequestType::kSnapshotBegin) pinned_position_ = request.position;
-    if (request.latency_class <= LatencyClass::kSmall) context_.overload.record_reply(session_.admission, latency);
+    if (request.latency_class <= LatencyClass::kSmall)
+      context_.overload.record_reply(session_.admission, get_fleet_delay(request));
   } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
     context_.counters.failed_reads.increment();
     if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, now);
@@ -423,6 +429,7 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
   context_.counters.read_durations.record_duration(latency);
   if (latency >= context_.options.slow_log_threshold && context_.slow_log_limiter.try_add_entry(now)) {
     SlowRead entry = describe_slow_read(request, delivery_time_, now);
+    if (context_.options.requires_login) entry.key.reset();  // Only a node knows who may still read its table.
     entry.client = session_.client_entry->get_identity();
     context_.process.slow_log.add_entry(std::move(entry));
   }

@@ -19,7 +19,7 @@ class ReadForwarder final : private Upstream::Owner {
   explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
 
   // For a pipeline that has reads outside a snapshot. False while a further one has to wait for them.
-  [[nodiscard]] bool can_start_read() const;
+  [[nodiscard]] bool can_start_read();
   // `request` is new, and the last of the pipeline.
   void forward_request(RoutedRequest& request);
   // Sends the requests that have no attempt, by default to the best node, and refuses those that have waited too long
@@ -48,6 +48,7 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
+  void close_session() override { session_.close(); }
   void handle_delay(Upstream& upstream, Duration idle_time) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
@@ -58,6 +59,10 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] LatencyClass get_latency_class(const ReadOptions& options, const RoutedRequest& request,
                                                const Backend& node) const;
   [[nodiscard]] bool is_pipeline_recent() const;
+  // For how long the fleet has delayed `request`, which excludes its wait for the session's own writes.
+  [[nodiscard]] Duration get_fleet_delay(const RoutedRequest& request) const {
+    return context_.get_time() - std::max(request.arrival_time, session_.write_reply_time);
+  }
   [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
   [[nodiscard]] bool must_wait_for_output(const RoutedRequest& request) const;
   [[nodiscard]] Account* get_account(const RoutedRequest& request) const;
@@ -89,7 +94,8 @@ class ReadForwarder final : private Upstream::Owner {
   TimePoint delivery_time_ = kDistantPast;  // Of the last reply.
   bool has_delivered_read_ = false;
   bool has_unsent_request_ = false;
-  bool has_new_login_ = false;  // Since a node last accepted a read.
+  bool is_leaving_node_ = false;  // No read starts until the outstanding ones are answered.
+  bool has_new_login_ = false;    // Since a node last accepted a read.
 };
 
 }  // namespace fstore::router

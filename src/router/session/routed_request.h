@@ -6,6 +6,7 @@
 #include "router/nodes/delivered_positions.h"
 #include "router/nodes/reply_scanner.h"
 #include "router/session/retry_policy.h"
+#include "server/session/commands.h"
 
 namespace fstore::router {
 
@@ -24,6 +25,12 @@ enum class RequestType : uint8_t {
 };
 
 enum class RequestState : uint8_t { kUnsent, kSent, kRefused, kAnswered };
+
+// A part of RoutedRequest::bytes.
+struct ByteRange {
+  uint32_t offset = 0;
+  uint32_t byte_count = 0;
+};
 
 struct RoutedRequest {
   [[nodiscard]] bool is_read() const {
@@ -52,6 +59,9 @@ struct RoutedRequest {
   bool was_stale_on_arrival = false;                      // Of `reply`, although the router did not hold it back.
   bool has_diverged = false;                              // A node has answered DIVERGED to `tenant_position`.
   uint32_t argument_count = 0;
+  const Command* command = nullptr;  // Of a read.
+  std::optional<ByteRange> table;    // The first that a read names, like the next one.
+  std::optional<ByteRange> key;
   Affinity affinity;
   BackendMask tried_nodes = 0;
   ReadOptions options;

@@ -76,6 +76,8 @@ class SessionState : public BufferLimiter::Client {
   virtual void advance() = 0;
   // advance() is called again when a node becomes usable, and periodically.
   virtual void wait_for_node() = 0;
+  // Closes the client's connection at once, and releases all upstreams.
+  virtual void close() = 0;
   // True if a reply that is delivered now would wait in the router, behind earlier output.
   [[nodiscard]] virtual bool has_output_backlog() const = 0;
 
@@ -89,6 +91,7 @@ class SessionState : public BufferLimiter::Client {
   TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.
   ReadWaits waits;
   OverloadControl::Client admission;
+  TimePoint write_reply_time = kDistantPast;  // Reads have waited for the session's own writes until then.
 };
 
 inline constexpr std::string_view kNoAuthReply = "-NOAUTH Authentication required.\r\n";

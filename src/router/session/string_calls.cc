@@ -19,6 +19,15 @@ void append_write(const Command& command, Arguments arguments, uint8_t database,
   for (const std::string_view argument : arguments) client::append_argument(output, argument);
 }
 
+bool returns_values(const Command& command, Arguments arguments) {
+  using enum StringCommand;
+  const StringCommand type = command.string_command;
+  if (type == kSet) {
+    return std::ranges::any_of(arguments.subspan(3), [](std::string_view option) { return is_keyword(option, "GET"); });
+  }
+  return type == kGet || type == kMultiGet || type == kGetAndSet || type == kGetAndDelete || type == kGetAndExpire;
+}
+
 std::string_view unwrap_call_reply(std::string_view reply, const TenantRule& rule, TenantSet& tenants) {
   const std::string_view table_header = skip_lines(reply, 2);
   if (!reply.starts_with("*3\r\n") || !table_header.starts_with('$')) return reply;  // A refusal.

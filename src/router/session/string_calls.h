@@ -14,6 +14,9 @@ void append_call_header(size_t argument_count, uint8_t database, Duration wait_t
 // Appends a command of a write or a transaction.
 void append_write(const Command& command, Arguments arguments, uint8_t database, std::string& output);
 
+// True if the reply to `command`, which MULTI accepts, can contain stored values.
+bool returns_values(const Command& command, Arguments arguments);
+
 // Returns the client's part of the reply to STRING.CALL, or to an EXEC after one, and adds its tenant to `tenants`.
 std::string_view unwrap_call_reply(std::string_view reply, const TenantRule& rule, TenantSet& tenants);
 

@@ -121,7 +121,9 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   request.position = find_position(result);
   Backend& node = upstream.get_node();
   node.position = std::max(node.position, request.position.value_or(0));
-  if (is_error(result, "INDETERMINATE timeout") || is_error(result, "UNAVAILABLE timeout")) {
+  // Whatever the write has waited for, the primary ends that wait near --write-timeout.
+  if ((is_error(result, "INDETERMINATE") || classify_error(result) == RetryCause::kOverloaded) &&
+      !is_role_refusal(result) && context_.get_time() - attempt.send_time >= node.report.write_timeout / 2) {
     timeout_time_ = context_.get_time();
   }
   if (is_role_refusal(result)) {
@@ -233,6 +235,7 @@ void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
   const Position position = request.position.value_or(0);
   session_.position = std::max(session_.position, position);
   context_.delivered_positions.record_position(request.tenants, position);
+  session_.write_reply_time = context_.get_time();
   session_.pipeline.append_output(request.reply);
   context_.counters.write_durations.record_duration(context_.get_time() - request.arrival_time);
   session_.pipeline.remove_first_request();

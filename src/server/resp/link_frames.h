@@ -40,6 +40,7 @@ enum class FrameType : uint8_t {
   kReport,        // From the router, once a second. `bytes` describe it, for INFO and `fstore status`.
   kSaturation,    // From the node, after a change. `number` is 1 while the link's thread or socket has no idle time.
   kClientHost,    // From the router. `bytes` are the IP address of the stream's client, until the next kRebind.
+  kKill,          // From the node, before kClose and with the same `number`. CLIENT KILL has matched the stream.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

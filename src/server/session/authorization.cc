@@ -62,6 +62,10 @@ bool is_allowed_before_login(CommandId command) {
   return command == CommandId::kAuth || command == CommandId::kHello || command == CommandId::kQuit;
 }
 
+bool may_open_link(const Permissions& permissions) {
+  return permissions.has_right(Right::kMonitor) || permissions.has_right(Right::kReplicate);
+}
+
 Status check_permissions(const Command& command, Arguments arguments, const Permissions& permissions) {
   using enum CommandId;
   // There is no default, so a new command does not compile until its right is decided here.
@@ -97,6 +101,8 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
       return check_right(command, Right::kPurge, permissions);
     case kReplicate:
       return check_right(command, Right::kReplicate, permissions);
+    case kLink:
+      return may_open_link(permissions) ? Status() : check_right(command, Right::kMonitor, permissions);
     case kIdentify:
       if (permissions.has_right(Right::kImport) || permissions.has_right(Right::kExport)) return {};
       return check_right(command, Right::kMonitor, permissions);
@@ -114,7 +120,6 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kSentinel:
     case kSubscribe:
     case kUnsubscribe:
-    case kLink:  // Each stream needs a login of its own.
     case kSnapshotBegin:
     case kSnapshotEnd:
     case kLogWait:

@@ -9,6 +9,8 @@
 namespace fstore {
 
 bool is_allowed_before_login(CommandId command);
+// The streams of a link do not count toward --max-clients. Each needs a login of its own.
+bool may_open_link(const Permissions& permissions);
 
 // Fails with kPermissionDenied. The outcome depends on the request alone, never on which tables exist. `command`
 // accepts the number of `arguments`.

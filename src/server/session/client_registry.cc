@@ -28,6 +28,11 @@ void ClientEntry::set_address(std::string address) {
   identity_.address = std::move(address);
 }
 
+void ClientEntry::set_disconnect_handler(std::function<void(std::string user)> handler) {
+  const MutexLock lock(mutex_);
+  disconnect_handler_ = std::move(handler);
+}
+
 void ClientEntry::set_names(std::string_view name, std::string_view user) {
   const MutexLock lock(mutex_);
   identity_.name = name;
@@ -59,9 +64,15 @@ ClientIdentity ClientEntry::get_identity() {
   return identity_;
 }
 
-void ClientEntry::disconnect() {
+std::optional<Login> ClientEntry::get_login() {
+  const MutexLock lock(mutex_);
+  return login_;
+}
+
+void ClientEntry::disconnect(std::string user) {
   const MutexLock lock(mutex_);
   if (descriptor_ >= 0) shutdown(descriptor_, SHUT_RDWR);
+  if (disconnect_handler_) disconnect_handler_(std::move(user));
 }
 
 std::shared_ptr<ClientEntry> ClientRegistry::add_client(ClientId id, TimePoint now) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -37,6 +38,8 @@ class ClientEntry {
   void set_descriptor(int descriptor);
   // For a stream of a router's link, which has no socket.
   void set_address(std::string address);
+  // For a stream. disconnect() calls `handler` with its argument, on any thread. It must not use this entry.
+  void set_disconnect_handler(std::function<void(std::string user)> handler);
   void set_names(std::string_view name, std::string_view user);
   // Keeps a copy of `login`, since an idle session does not refresh its own.
   void set_login(const Login& login);
@@ -48,8 +51,10 @@ class ClientEntry {
   [[nodiscard]] TimePoint get_connection_time() const { return connection_time_; }
   [[nodiscard]] TimePoint get_activity_time() const { return activity_time_.load(std::memory_order_relaxed); }
   [[nodiscard]] ClientIdentity get_identity();
-  // Shuts the socket down, after which its thread closes it.
-  void disconnect();
+  // Absent without an AUTH.
+  [[nodiscard]] std::optional<Login> get_login();
+  // Shuts the socket down, after which its thread closes it. A stream closes unless it has left `user` meanwhile.
+  void disconnect(std::string user);
 
  private:
   void update_anonymous_entry() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -60,6 +65,7 @@ class ClientEntry {
   const TimePoint connection_time_;
   Mutex mutex_;
   int descriptor_ ABSL_GUARDED_BY(mutex_) = -1;
+  std::function<void(std::string)> disconnect_handler_ ABSL_GUARDED_BY(mutex_);
   ClientIdentity identity_ ABSL_GUARDED_BY(mutex_);
   std::optional<Login> login_ ABSL_GUARDED_BY(mutex_);
   std::optional<AnonymousConnections::Entry> anonymous_entry_ ABSL_GUARDED_BY(mutex_);

@@ -118,7 +118,7 @@ class DiagnosticCommand {
       if (entry->get_id() == caller_.client.id) {
         reply_.closes_connection = true;
       } else {
-        entry->disconnect();
+        entry->disconnect(identity.user);
       }
     }
     const bool has_only_address = arguments_.size() == 3;

@@ -1,5 +1,6 @@
 #include "server/session/link_session.h"
 
+#include "server/session/authorization.h"
 #include "server/session/topology_reply.h"
 
 namespace fstore {
@@ -29,7 +30,15 @@ LinkSession::Stream::Stream(LinkSession& link_session, StreamId stream_id)
       session(link.worker_, [this] { link.synchronize_stream(*this); }) {
   link.set_client_host(*this, {});
   session.allow_router_options();
+  session.get_client_entry().set_disconnect_handler(
+      [&executor = link.worker_.executor, weak_link = std::weak_ptr(link.self_), stream_id](std::string user) {
+        executor.post([weak_link, stream_id, user = std::move(user)] {
+          if (const auto self = weak_link.lock()) (*self)->kill_stream(stream_id, user);
+        });
+      });
 }
+
+LinkSession::Stream::~Stream() { session.get_client_entry().set_disconnect_handler({}); }
 
 MemoryUsage LinkSession::Stream::get_memory_usage() const {
   MemoryUsage usage = session.get_memory_usage();
@@ -108,8 +117,9 @@ bool LinkSession::receive_frame(const Frame& frame) {
       return true;
     case FrameType::kRebind:
       if (Stream* stream = find_stream()) {
-        if (!stream->is_bound || !stream->held_input.empty()) return false;
-        bind_stream(*stream, StreamBinding::decode(frame.number));
+        // The rest of a request can outlast its refusal.
+        const bool is_idle = stream->is_bound && stream->held_input.empty();
+        is_idle ? bind_stream(*stream, StreamBinding::decode(frame.number)) : close_stream(*stream, FrameType::kClose);
       }
       return true;
     case FrameType::kClose:
@@ -120,8 +130,7 @@ bool LinkSession::receive_frame(const Frame& frame) {
       return true;
     case FrameType::kClientHost:
       if (frame.bytes.size() > kMaxHostBytes) return false;
-      if (Stream* stream = find_stream(); stream != nullptr && request_.may_report)
-        set_client_host(*stream, frame.bytes);
+      if (Stream* stream = find_stream()) set_client_host(*stream, frame.bytes);
       return true;
     case FrameType::kLogin:
       if (frame.number > frame.bytes.size() || !logins_.try_emplace(frame.id).second) return false;
@@ -131,14 +140,13 @@ bool LinkSession::receive_frame(const Frame& frame) {
     case FrameType::kLogout:
       if (frame.id != kAnonymousHandle) logins_.erase(frame.id);
       return true;
-    case FrameType::kReport:
-      if (request_.may_report) {
-        const std::string address = request_.client->get_identity().address;
-        std::string text = fmt::format("host={} {}", split_address(address).first,
-                                       frame.bytes.substr(0, RouterReports::kMaxReportBytes));
-        worker_.context.info.routers.set_report(request_.client->get_id(), std::move(text), receive_time_);
-      }
+    case FrameType::kReport: {
+      const std::string address = request_.client->get_identity().address;
+      std::string text = fmt::format("host={} {}", split_address(address).first,
+                                     frame.bytes.substr(0, RouterReports::kMaxReportBytes));
+      worker_.context.info.routers.set_report(request_.client->get_id(), std::move(text), receive_time_);
       return true;
+    }
     case FrameType::kPing:
       send_frame({FrameType::kPing});
       return true;
@@ -215,6 +223,13 @@ void LinkSession::close_stream(Stream& stream, std::optional<FrameType> notice) 
   closed_streams_.push_back(std::move(entry->second));
   streams_.erase(entry);
   schedule_flush();
+}
+
+void LinkSession::kill_stream(StreamId id, std::string_view user) {
+  const auto entry = streams_.find(id);
+  if (entry == streams_.end() || entry->second->session.get_login().get_user_name() != user) return;
+  send_frame({FrameType::kKill, id, entry->second->passed_bytes});
+  close_stream(*entry->second, FrameType::kClose);
 }
 
 void LinkSession::synchronize_stream(Stream& stream) {
@@ -314,13 +329,19 @@ Task<> LinkSession::verify_login(LoginHandle handle, std::string name, std::stri
   }
 }
 
-// Sessions enforce a change at once. This only tells the router.
+// Sessions enforce a change at once. This tells the router, and ends the link if its own user may no longer have one.
 Task<> LinkSession::revoke_logins() {
   const Authenticator& authenticator = *worker_.context.options.authenticator;
-  for (uint64_t generation = authenticator.get_generation();;) {
+  Login link_login = request_.client->get_login().value_or(Login(&authenticator));
+  for (uint64_t generation = 0;;) {
     co_await sleep_for(kRevocationInterval);
     if (const uint64_t current = authenticator.get_generation(); std::exchange(generation, current) == current)
       continue;
+    link_login.refresh_user();
+    if (!may_open_link(link_login.get_permissions())) {
+      is_finished_ = true;
+      co_return schedule_flush();
+    }
     erase_if(logins_, [this](auto& entry) {
       std::optional<Login>& login = entry.second;
       const bool is_revoked = login && login->refresh_user() && !login->is_authenticated();

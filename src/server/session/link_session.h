@@ -14,9 +14,9 @@ namespace fstore {
 // A node's end of a router's link: frames in, frames out. It has no socket and no thread, and all its methods are
 // called on the worker's executor.
 //
-// Each stream is a Session, with the rights of a user who has logged in on this link. So a router has no right of its
-// own, and its clients get the same fairness and memory limits as direct ones. No stream waits for another: each has a
-// window in both directions, and large replies are sent in turns.
+// Each stream is a Session, with the rights of a user who has logged in on this link. So a router needs no right to
+// any table, and its clients get the same fairness and memory limits as direct ones. No stream waits for another: each
+// has a window in both directions, and large replies are sent in turns.
 class LinkSession {
  public:
   // `on_change` is called from the executor when the output,
@@ -46,6 +46,7 @@ class LinkSession {
 
   struct Stream final : SessionOwner {
     Stream(LinkSession& link_session, StreamId stream_id);
+    ~Stream() override;
 
     Session& get_session() override { return session; }
     [[nodiscard]] MemoryUsage get_memory_usage() const override;
@@ -84,6 +85,8 @@ class LinkSession {
   // Without a `host`, the stream has the address of the router.
   void set_client_host(Stream& stream, std::string_view host);
   void close_stream(Stream& stream, std::optional<FrameType> notice);
+  // For CLIENT KILL, which has matched the stream `id` while it had `user`.
+  void kill_stream(StreamId id, std::string_view user);
   // Sends at most one frame of the stream's replies, and follows its state.
   void synchronize_stream(Stream& stream);
   void pass_held_input(Stream& stream);
@@ -116,6 +119,7 @@ class LinkSession {
   bool is_saturated_ = false;
   bool is_draining_ = false;
   bool is_finished_ = false;
+  const std::shared_ptr<LinkSession*> self_ = std::make_shared<LinkSession*>(this);  // Posted calls hold it weakly.
   TaskGroup tasks_;
 };
 
