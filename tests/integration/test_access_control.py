@@ -58,6 +58,7 @@ PRIVILEGED_COMMANDS = [
     ["PROMOTE"],
     ["PURGE", "CACHE", 0],
     ["REPLICATE"],
+    ["LINK", 0, 0, 0],
     ["IDENTIFY"],
     ["IDENTIFY", 0],
     ["IMPORT.BEGIN"],
@@ -98,7 +99,7 @@ def port(request, shared):
 
 def test_every_command_has_a_refusal_test(shared, port):
     tested_names = {command[0].upper() for command in READS + WRITES + STRING_COMMANDS + PRIVILEGED_COMMANDS}
-    tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LINK", "LOG.WAIT"}
+    tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY", "LOG.WAIT"}
     tested_names |= {"LOG.READ"}  # In test_change_feed.py.
     tested_names |= {"SENTINEL", "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"}  # In test_topology.py.
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names

@@ -2,7 +2,10 @@
 
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness.client import WAIT, encode_command, get_error_code
 from harness.router import spawn_router, start_router
@@ -111,3 +114,49 @@ def test_blocked_lookup_of_one_seed_delays_no_other_connection(cluster, monkeypa
         router.connect().write("TABLE.CREATE", "table")
     finally:
         router.kill()
+
+
+@pytest.mark.parametrize("zero_count", [9160, 9190, 100_000])
+def test_slow_read_with_a_padded_count_is_logged(cluster, zero_count):
+    cluster.start_primary()
+    client = start_router(cluster, slowlog_threshold="10ms").connect()
+    client.expect_error("BEHIND", "ROW.MGET", "0" * zero_count + "1", "orders", "key", "AFTER", 99, "WAIT", 20)
+    assert client.call("SLOWLOG", "GET", 1)[0][3][:-1] == [b"ROW.MGET", b"orders", b"key"]
+
+
+@pytest.mark.parametrize(
+    "commands", [[["GETEX", "page"]], [["MULTI"], ["GET", "page"], ["EXEC"]]], ids=["getex", "multi"]
+)
+def test_values_in_the_replies_to_writes_wait_for_a_slow_client(cluster, commands):
+    value, request_count = bytes(50 << 10), 3000
+    cluster.start_primary()
+    router = start_router(cluster)
+    client = router.connect()
+    assert client.call("SET", "page", value) == "OK"
+    initial_bytes = router.get_peak_resident_bytes()
+    client.socket.sendall(b"".join(map(encode_command, commands)) * request_count)
+    time.sleep(2)  # The primary can answer all requests meanwhile.
+    for _ in range(request_count):
+        assert [client.receive() for _ in commands][-1] in (value, [value])
+    assert router.get_peak_resident_bytes() - initial_bytes < 48 * MIB
+
+
+@pytest.mark.page_store
+def test_steady_reads_that_wait_for_proofs_are_not_throttled(cluster):
+    """The connection sends 1,000 reads a second without waiting, and each takes about 45 ms on an idle node."""
+    cluster.start_store(latency_profile="s3")
+    cluster.start_primary()
+    for _ in range(2):
+        cluster.start_follower()
+    client = start_router(cluster).connect()
+    batch_count, batch_size = 2000, 4
+
+    def send_reads():
+        start_time = time.monotonic()
+        for index in range(batch_count):
+            time.sleep(max(0, start_time + index * batch_size / 1000 - time.monotonic()))
+            client.socket.sendall(encode_command(["GET", "missing"]) * batch_size)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(send_reads)
+        assert {client.receive() for _ in range(batch_count * batch_size)} == {None}

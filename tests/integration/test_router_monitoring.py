@@ -44,7 +44,7 @@ def test_slow_log_has_the_time_behind_earlier_requests_of_the_same_user_only(clu
     assert [get_error_code(reply) for reply in replies] == ["BEHIND", None]
 
     get_words, scan_words = (entry[3] for entry in client.call("SLOWLOG", "GET"))
-    assert (scan_words[:-1], get_words[:-1]) == ([b"ROW.SCAN", b"shop1:t"], [b"ROW.MGET", b"shop1:t", b"key"])
+    assert (scan_words[:-1], get_words[:-1]) == ([b"ROW.SCAN", b"shop1:t"], [b"ROW.MGET", b"shop1:t"])
     assert int(re.search(rb"node=(\d+)us", scan_words[-1])[1]) >= 90_000
     assert b"earlier-requests=" in get_words[-1]
     assert secure.connect(router.port, "shop2").call("SLOWLOG", "LEN") == 0

@@ -215,6 +215,8 @@ void NodeDirectory::update_ranks() {
     if (node.is_usable() && node.report.is_primary && node.report.term == term_ && !node.report.is_draining &&
         !node.is_silent && !node.has_refused_write) {
       primary_ = &node;
+      if (node.report.node_id != last_primary_id_ || term_ != last_primary_term_)
+        primary_start_position_ = node.report.position;
       last_primary_id_ = node.report.node_id;
       last_primary_term_ = term_;
     }

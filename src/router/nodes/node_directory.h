@@ -41,6 +41,8 @@ class NodeDirectory final : private NodeProber::Observer {
   [[nodiscard]] TimePoint get_primary_loss_time() const { return primary_loss_time_; }
   [[nodiscard]] TimePoint get_node_loss_time() const { return node_loss_time_; }
   [[nodiscard]] Position get_highest_position() const;
+  // The position in the first report of the last primary. Only lower ones can be from another history.
+  [[nodiscard]] Position get_primary_start_position() const { return primary_start_position_; }
   [[nodiscard]] const Backends& get_backends() const { return backends_; }
 
   void suspect_silence(const Backend& node, TimePoint now) { entries_[node.index]->prober.suspect_silence(now); }
@@ -92,6 +94,7 @@ class NodeDirectory final : private NodeProber::Observer {
   TimePoint start_time_ = get_current_time();
   NodeId last_primary_id_ = 0;
   Term last_primary_term_ = 0;
+  Position primary_start_position_ = 0;
   Term handover_term_ = 0;  // That of the successor, as a stopping primary has reported it.
   TimePoint primary_loss_time_ = kDistantPast;
   TimePoint node_loss_time_ = kDistantPast;

@@ -20,6 +20,9 @@ struct Attempt {
   TimePoint send_time{};  // Set by add_attempt().
   // The reply will include every write that was acknowledged before this time.
   TimePoint proof_time = kDistantPast;
+  // The highest position of the session that the node looks up: in the read itself, and in the reads that follow it.
+  Position session_token = 0;
+  Position verified_position = 0;
   uint32_t reply_count = 1;
   LatencyClass latency_class = LatencyClass::kUnbounded;
 };

@@ -8,7 +8,6 @@
 #include "server/auth/password_hash.h"
 #include "server/auth/users_file.h"
 #include "server/session/authorization.h"
-#include "server/session/log_read_parser.h"
 #include "server/session/snapshot_name.h"
 
 namespace fstore::router {
@@ -35,8 +34,7 @@ bool CommandDispatcher::try_start_request(const Request& request) {
   if (command.group == CommandGroup::kWrite && !reads_.get_pinned_position()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
   if (is_diagnostic_command(command, request.arguments)) return try_start_diagnostic_command(request);
-  if (command.id == CommandId::kLogWait) return try_start_log_command(request, RequestType::kLogWait);
-  if (command.id == CommandId::kLogRead) return try_start_log_command(request, RequestType::kLogRead);
+  if (command.id == CommandId::kLogWait || command.id == CommandId::kLogRead) return try_start_log_command(request);
   return try_execute_locally(request);
 }
 
@@ -71,9 +69,13 @@ bool CommandDispatcher::try_start_read(const Request& request) {
     store_read(request, session_.context.affinities, *read);
     add_read_tenants(request.read, get_tenant_rule(), read->tenants);
   }
-  if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
-  reads_.forward_request(*read);
+  forward_read(*read);
   return true;
+}
+
+void CommandDispatcher::forward_read(RoutedRequest& read) {
+  if (are_waits_shortened_) read.options.wait_timeout = std::min(read.options.wait_timeout, kDefaultWaitTimeout);
+  reads_.forward_request(read);
 }
 
 bool CommandDispatcher::try_check_login(TimePoint arrival_time) {
@@ -110,27 +112,17 @@ bool CommandDispatcher::try_start_write(const Request& request) {
   return true;
 }
 
-// For LOG.READ and LOG.WAIT.
-bool CommandDispatcher::try_start_log_command(const Request& request, RequestType type) {
-  RoutedRequest* command = try_add_request(type, request.read.arrival_time);
+bool CommandDispatcher::try_start_log_command(const Request& request) {
+  const Result<LogCommand> parsed = parse_log_command(request);
+  if (!parsed) {
+    reject_request(parsed.error().message);
+    return true;
+  }
+  RoutedRequest* command = try_add_request(parsed->type, request.read.arrival_time);
   if (command == nullptr) return false;
-  client::append_command(command->bytes, request.arguments);
-  if (type == RequestType::kLogRead) {
-    // The node reports invalid arguments.
-    const std::string prefix = parse_log_read_command(request.arguments).value_or(LogReadRequest()).prefix;
-    command->affinity.hash = hash_name(prefix);
-    add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, get_tenant_rule(), command->tenants);
-  }
-  reads_.forward_request(*command);
+  store_log_command(*parsed, get_tenant_rule(), *command);
+  forward_read(*command);
   return true;
-}
-
-void CommandDispatcher::deliver_log_read_reply(const RoutedRequest& request) {
-  if (const std::optional<Position> cursor = find_position(request.reply)) {
-    if (!reads_.get_pinned_position()) session_.position = std::max(session_.position, *cursor);
-    session_.context.delivered_positions.record_position(request.tenants, *cursor);
-  }
-  pipeline_.append_output(request.reply);
 }
 
 bool CommandDispatcher::try_start_login(const Request& request) {
@@ -270,7 +262,7 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
     exempt_python_client(request.arguments, client_);
     writer.write_text(format_router_info(context, request.arguments.subspan(1)));
   } else if (command.id == CommandId::kRole) {
-    write_router_role(context, session_.position, writer);
+    write_router_role(context, session_.position.get_highest(), writer);
   } else {
     reject_request(fmt::format("{} applies to one node, and this is a router; send it to that node", command.name));
   }
@@ -313,6 +305,8 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kSnapshotBegin:
     case RequestType::kRead:
     case RequestType::kPinnedRead:
+    case RequestType::kLogRead:
+    case RequestType::kLogWait:
       return reads_.try_deliver_held_reply(request);
     case RequestType::kWrite:
       writes_.deliver_held_reply(request);
@@ -323,11 +317,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kValidation:
       pipeline_.append_output(transaction_->finish_validation(request));
       break;
-    case RequestType::kLogRead:
-      deliver_log_read_reply(request);
-      break;
     case RequestType::kDiagnostic:
-    case RequestType::kLogWait:
     case RequestType::kLocal:
       pipeline_.append_output(request.reply);
   }

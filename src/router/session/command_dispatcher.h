@@ -39,7 +39,7 @@ class CommandDispatcher {
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] bool is_in_transaction() const { return transaction_ != nullptr; }
   // True if the session closes after the replies to the started requests.
-  [[nodiscard]] bool is_closing() const { return is_closing_ || writes_.is_order_lost(); }
+  [[nodiscard]] bool is_closing() const { return is_closing_ || writes_.is_order_lost() || session_.has_lost_position; }
   [[nodiscard]] size_t get_memory_bytes() const { return transaction_ ? transaction_->get_memory_bytes() : 0; }
 
   // Replies with `error`, which starts with its code.
@@ -61,8 +61,8 @@ class CommandDispatcher {
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
   bool try_start_read(const Request& request);
   bool try_start_write(const Request& request);
-  bool try_start_log_command(const Request& request, RequestType type);
-  void deliver_log_read_reply(const RoutedRequest& request);
+  bool try_start_log_command(const Request& request);
+  void forward_read(RoutedRequest& read);
   bool try_start_login(const Request& request);
   // Requires an empty pipeline.
   void verify_login(const std::optional<std::string>& user, std::string_view password, TimePoint arrival_time);

@@ -2,9 +2,10 @@
 
 #include <bit>
 
+#include "router/session/request_tenants.h"
 #include "router/session/string_calls.h"
 #include "runtime/client/resp.h"
-#include "server/session/commands.h"
+#include "server/session/log_wait_command.h"
 
 namespace fstore::router {
 namespace {
@@ -76,7 +77,31 @@ void store_string_read(const Request& parsed, std::string_view user, AffinityCla
   store_arguments(parsed.arguments.subspan(request.argument_count), request);
 }
 
-void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
+Result<LogCommand> parse_log_command(const Request& request) {
+  if (request.command->id == CommandId::kLogRead) {
+    return parse_log_read_command(request.arguments).map([](const LogReadRequest& read) {
+      return LogCommand{RequestType::kLogRead, read};
+    });
+  }
+  return parse_log_wait_command(request.arguments).map([](const LogWaitRequest& wait) {
+    return LogCommand{RequestType::kLogWait, {.cursor = wait.position, .timeout = wait.timeout}};
+  });
+}
+
+void store_log_command(const LogCommand& command, const TenantRule& tenant_rule, RoutedRequest& request) {
+  const auto& [cursor, prefix, limit, timeout] = command.arguments;
+  request.options = {.after = cursor, .wait_timeout = timeout};
+  store_argument(command.type == RequestType::kLogRead ? "LOG.READ" : "LOG.WAIT", request);
+  store_argument(std::to_string(cursor), request);
+  if (command.type != RequestType::kLogRead) return;
+  store_arguments(std::to_array<std::string_view>({"PREFIX", prefix, "LIMIT", std::to_string(limit)}), request);
+  request.affinity.hash = hash_name(prefix);
+  add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, tenant_rule, request.tenants);
+}
+
+void append_read(const RoutedRequest& request, ReadOptions options, std::string& output) {
+  // A log command has no other option. ReadForwarder checks the position of its reply instead.
+  if (request.is_log_command()) options = {.wait_timeout = options.wait_timeout};
   if (request.call_database) {
     append_call_header(request.argument_count, *request.call_database, options.wait_timeout, output);
     output += request.bytes;

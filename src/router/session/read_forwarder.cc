@@ -17,6 +17,15 @@ constexpr Duration kBacklogLatency = 500ms;
 // A node's newest proof can be this much older than it has reported, without any failure.
 constexpr Duration kStalenessVariation = 200ms;
 constexpr std::string_view kExpiredReply = "-EXPIRED the router lost the snapshot's connection; send SNAPSHOT.END\r\n";
+constexpr std::string_view kLostPositionReply =
+    "-DIVERGED this database lacks a write that this connection has seen; start a new session\r\n";
+constexpr std::string_view kBackwardReply = "-BEHIND no node has replied at the position of this connection\r\n";
+
+// For how long `request` waits while no node serves. A consumer of the log should rather try another router.
+Duration get_node_timeout(const RoutedRequest& request) {
+  const Duration timeout = request.options.wait_timeout;
+  return request.type == RequestType::kLogRead ? std::min(timeout, kDefaultWaitTimeout) : timeout;
+}
 
 }  // namespace
 
@@ -47,7 +56,7 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
   session_.pipeline.update_memory(request);
   session_.waits.start_wait(request, now);
   if (context_.is_stopping) return session_.pipeline.hold_reply(request, kStoppingReply);
-  if (request.is_read()) {
+  if (request.is_read() && !request.is_log_command()) {
     context_.counters.reads.increment();
     context_.retries.budget.record_request();
   }
@@ -57,11 +66,7 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
     return add_attempt(request, *pinned_upstream_);
   }
   if (upstreams_.empty()) is_leaving_node_ = false;
-  // A consumer of the log stays on the node that has read ahead for it.
-  Backend* node = request.type == RequestType::kLogRead ? context_.balancer.find_alternative(request.affinity, 0)
-                  : upstreams_.empty()                  ? context_.balancer.choose_node(request.affinity, now)
-                                                        : &upstreams_.back()->get_node();
-  node = avoid_login_refusal(request, node);
+  Backend* node = avoid_login_refusal(request, choose_node(request));
   if (node == nullptr) {
     has_unsent_request_ = true;
   } else if (request.type == RequestType::kRead &&
@@ -72,6 +77,18 @@ void ReadForwarder::forward_request(RoutedRequest& request) {
   } else {
     send_request(request, *node);
   }
+}
+
+Backend* ReadForwarder::choose_node(const RoutedRequest& request) const {
+  Balancer& balancer = context_.balancer;
+  const TimePoint now = context_.get_time();
+  if (request.type != RequestType::kLogRead) {
+    return upstreams_.empty() ? balancer.choose_node(request.affinity, now) : &upstreams_.back()->get_node();
+  }
+  // A consumer of the log stays on the node that has read ahead for it.
+  Backend* node =
+      balancer.find_alternative(request.affinity, context_.feed_exclusions.get_excluded_nodes(request.affinity, now));
+  return balancer.accepts_retry(node) ? node : balancer.find_alternative(request.affinity, 0);
 }
 
 // They all go to one node, so that their replies are in order.
@@ -94,7 +111,7 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
       }
     } else if (node != nullptr) {
       send_request(*request, *node);
-    } else if (context_.get_time() >= start_time + request->options.wait_timeout) {
+    } else if (context_.get_time() >= start_time + get_node_timeout(*request)) {
       session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
     }
     has_unsent_request_ = has_unsent_request_ || request->state == RequestState::kUnsent;
@@ -177,19 +194,31 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
   }
   ReadOptions options = request.options;
   options.wait_timeout = ReadWaits::get_attempt_timeout(request, context_.get_time());
+  std::vector<Position> unverified_positions;
   if (request.type != RequestType::kPinnedRead) {
     update_tenant_position(request);
     const Position min_position = get_min_position(request);
-    // The node must still see a token that its history does not contain.
-    if (options.token == 0 && options.after < min_position) options.token = options.after.value_or(0);
+    // The node must still see a token that its history does not contain: the client's, or else that of the session.
+    if (options.get_client_token() == 0) attempt.session_token = session_.position.get_highest();
+    if (const Position token = std::max(options.get_client_token(), attempt.session_token); token < min_position) {
+      options.token = token;
+    }
+    if (const Position start = context_.directory.get_primary_start_position();
+        session_.position.has_unverified(start)) {
+      unverified_positions = session_.position.list_unverified(start);
+      attempt.verified_position = unverified_positions.back();
+      attempt.reply_count += static_cast<uint32_t>(unverified_positions.size());
+    }
     options.has_barrier = options.has_barrier || (!has_delivered_read_ && !options.after);
     options.after = std::max(options.after.value_or(0), min_position);
     attempt.proof_time = std::max(attempt.proof_time, node.report.get_proof_time());
   }
   attempt.latency_class = get_latency_class(options, request, node);
   if (request.type == RequestType::kSnapshotBegin) upstream.prevent_reuse();
-  append_read(request, options, upstream.add_attempt(attempt));
-  context_.counters.read_attempts.increment();
+  std::string& output = upstream.add_attempt(attempt);
+  append_read(request, options, output);
+  for (const Position position : unverified_positions) append_verification(position, output);
+  if (!request.is_log_command()) context_.counters.read_attempts.increment();
 }
 
 bool ReadForwarder::needs_reply(const Attempt& attempt) const {
@@ -209,6 +238,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   if (request == nullptr) return;
   --request->attempt_count;
   if (request->state == RequestState::kAnswered) return;
+  if (request->is_read() && !reply.empty()) reply = check_reply(*request, attempt, reply);
   // An empty reply was skipped before the request had to be repeated.
   if (reply.empty() || (is_error(reply) && try_suppress_error(*request, upstream, attempt, reply))) {
     if (request->attempt_count > 0) return;
@@ -226,8 +256,14 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   if (request->call_database) reply = unwrap_call_reply(reply, context_.options.routing.tenant_rule, request->tenants);
   if (request->position) {
     node.position = std::max(node.position, *request->position);
-    has_new_login_ = false;
+    request->verified_position = attempt.verified_position;
+    if (!request->is_log_command()) has_new_login_ = false;
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
+    if (request->type == RequestType::kLogRead &&
+        request->retry_counts[fmt::underlying(RetryCause::kUnreadablePage)] > 0) {
+      context_.feed_exclusions.exclude_nodes(request->affinity, request->tried_nodes & ~node.get_mask(),
+                                             context_.get_time());
+    }
   }
   record_reply_freshness(context_.directory, upstream, attempt, context_.get_time(), *request);
   if (request->sequence == session_.pipeline.get_first_sequence() && !is_error(reply) && is_deliverable(*request) &&
@@ -237,19 +273,37 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   session_.pipeline.hold_reply(*request, reply);
 }
 
+std::string_view ReadForwarder::check_reply(const RoutedRequest& request, const Attempt& attempt,
+                                            std::string_view replies) {
+  const auto [reply, error] = attempt.verified_position != 0 ? split_verifications(replies) : VerifiedReply{replies};
+  if (is_error(error, "DIVERGED") || (attempt.session_token != 0 && is_error(reply, "DIVERGED"))) {
+    record_rare_branch("router found a position of a connection lost");
+    session_.has_lost_position = true;
+    return kLostPositionReply;
+  }
+  if (!error.empty() && find_position(reply)) return error;
+  // A cursor that has not advanced tells the consumer that it has caught up.
+  const bool omits_changes = request.type == RequestType::kLogRead && find_position(reply) == request.options.after &&
+                             request.options.after < get_min_position(request);
+  return omits_changes ? kBackwardReply : reply;
+}
+
 bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt,
                                        std::string_view reply) {
   // The client has logged in again, but the snapshot's stream has not. So the read gets EXPIRED.
   if (request.type == RequestType::kPinnedRead) return has_new_login_ && is_error(reply, "NOAUTH");
   if (is_error(reply, "NOAUTH"))
     return upstream.has_login() && context_.retries.try_retry(request.retry_counts, RetryCause::kLost);
-  const RetryCause cause = classify_error(reply);
-  const bool has_diverged = is_error(reply, "DIVERGED");
+  RetryCause cause = classify_error(reply);
+  // A node sheds no LOG.READ. It has failed to read the history, or is still searching it.
+  if (request.type == RequestType::kLogRead && cause == RetryCause::kOverloaded) cause = RetryCause::kUnreadablePage;
+  // That of the client's token or of the session's position is final.
+  const bool has_diverged =
+      is_error(reply, "DIVERGED") && request.options.get_client_token() == 0 && !session_.has_lost_position;
   // The attempt may have required a position of a history that has been replaced since.
   if ((cause == RetryCause::kBehind || has_diverged) && update_tenant_position(request)) return true;
   // The position is neither the client's token nor one that it has seen, so the read waits for its replacement.
-  if (has_diverged && request.options.token == 0 && request.options.after.value_or(0) == 0 &&
-      request.tenant_position > session_.position) {
+  if (has_diverged) {
     request.has_diverged = true;
     return true;
   }
@@ -366,7 +420,7 @@ void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
 }
 
 bool ReadForwarder::is_deliverable(const RoutedRequest& request) const {
-  if (!request.position) return true;
+  if (!request.position || request.is_log_command()) return true;
   return *request.position >= get_min_position(request) && context_.get_time() <= request.reply_deadline;
 }
 
@@ -389,7 +443,7 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
                                   is_backward || !request.was_stale_on_arrival,
                                   session_.pipeline.get_request_count())) {
     request.position.reset();
-    deliver_reply(request, is_backward ? "-BEHIND no node has replied at the position of this connection\r\n"
+    deliver_reply(request, is_backward ? kBackwardReply
                                        : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n");
     return true;
   }
@@ -411,21 +465,35 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
 }
 
 void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply) {
+  if (request.position) {
+    session_.position.record_reply(*request.position, context_.directory.get_primary_start_position(),
+                                   request.verified_position);
+    context_.delivered_positions.record_position(request.tenants, *request.position);
+    session_.proof_time = std::max(session_.proof_time, request.proof_time);
+    has_delivered_read_ = has_delivered_read_ || !request.is_log_command();
+    if (request.type == RequestType::kSnapshotBegin) pinned_position_ = request.position;
+  } else if (ReadWaits::is_wait_refusal(reply)) {
+    session_.waits.record_refusal(request, reply, context_.get_time());
+  }
+  if (request.is_log_command()) {
+    session_.command_end_time = context_.get_time();
+  } else {
+    record_statistics(request, reply);
+  }
+  session_.pipeline.append_output(reply);
+  session_.pipeline.remove_first_request();
+}
+
+void ReadForwarder::record_statistics(const RoutedRequest& request, std::string_view reply) {
   const TimePoint now = context_.get_time();
   const Duration latency = now - request.arrival_time;
   if (request.position) {
-    session_.position = *request.position;
-    context_.delivered_positions.record_position(request.tenants, session_.position);
-    session_.proof_time = std::max(session_.proof_time, request.proof_time);
-    has_delivered_read_ = true;
-    if (request.type == RequestType::kSnapshotBegin) pinned_position_ = request.position;
-    if (request.latency_class <= LatencyClass::kSmall)
+    if (request.latency_class <= LatencyClass::kSmall) {
       context_.overload.record_reply(session_.admission, get_fleet_delay(request));
+    }
   } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
     context_.counters.failed_reads.increment();
-    if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, now);
   }
-  session_.pipeline.append_output(reply);
   context_.counters.read_durations.record_duration(latency);
   if (latency >= context_.options.slow_log_threshold && context_.slow_log_limiter.try_add_entry(now)) {
     SlowRead entry = describe_slow_read(request, delivery_time_, now);
@@ -434,7 +502,6 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
     context_.process.slow_log.add_entry(std::move(entry));
   }
   delivery_time_ = now;
-  session_.pipeline.remove_first_request();
 }
 
 void ReadForwarder::release_upstreams() {
@@ -482,7 +549,10 @@ void ReadForwarder::shorten_waits() {
     request->options.wait_timeout = kDefaultWaitTimeout;
     has_long_wait = true;
   }
-  if (has_long_wait) pinned_upstream_ != nullptr ? pinned_upstream_->shorten_waits() : close_upstreams();
+  for (size_t index = has_long_wait ? upstreams_.size() : 0; index-- > 0;) {
+    Upstream& upstream = *upstreams_[index];
+    &upstream == pinned_upstream_ ? upstream.shorten_waits() : abandon_upstream(upstream);
+  }
 }
 
 void ReadForwarder::close_upstreams() {

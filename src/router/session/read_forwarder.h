@@ -13,7 +13,8 @@ namespace fstore::router {
 // Invariant: a read's reply is delivered only if, at that moment, its position is not below
 // that of any earlier reply of the session, and its MAXSTALE still holds. Until a read has been delivered, each one
 // without the client's own AFTER passes the first-read barrier. Outside a snapshot, its position is also at least
-// that of every reply that the router had delivered for its tenants when it started.
+// that of every reply that the router had delivered for its tenants when it started. LOG.READ meets these bounds only
+// if it reports that its consumer has caught up. No read succeeds once the database has lost a position of the session.
 class ReadForwarder final : private Upstream::Owner {
  public:
   explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
@@ -54,14 +55,15 @@ class ReadForwarder final : private Upstream::Owner {
 
   // The lowest position at which the reply to `request` does not go backward.
   [[nodiscard]] Position get_min_position(const RoutedRequest& request) const {
-    return std::max(session_.position, request.tenant_position);
+    if (request.type == RequestType::kPinnedRead) return 0;
+    return std::max(session_.position.get_highest(), request.tenant_position);
   }
   [[nodiscard]] LatencyClass get_latency_class(const ReadOptions& options, const RoutedRequest& request,
                                                const Backend& node) const;
   [[nodiscard]] bool is_pipeline_recent() const;
-  // For how long the fleet has delayed `request`, which excludes its wait for the session's own writes.
+  // For how long the fleet has delayed `request`, which excludes its wait behind other commands of the session.
   [[nodiscard]] Duration get_fleet_delay(const RoutedRequest& request) const {
-    return context_.get_time() - std::max(request.arrival_time, session_.write_reply_time);
+    return context_.get_time() - std::max(request.arrival_time, session_.command_end_time);
   }
   [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
   [[nodiscard]] bool must_wait_for_output(const RoutedRequest& request) const;
@@ -71,6 +73,8 @@ class ReadForwarder final : private Upstream::Owner {
                                           Position position = 0) const;
   // `node`, which may be null, unless it rejects the session's login and another one does not.
   [[nodiscard]] Backend* avoid_login_refusal(const RoutedRequest& request, Backend* node) const;
+  // The node for the first attempt of `request`, or null.
+  [[nodiscard]] Backend* choose_node(const RoutedRequest& request) const;
   [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
 
   // Returns false if the `tenant_position` of `request` is set and still valid.
@@ -79,11 +83,15 @@ class ReadForwarder final : private Upstream::Owner {
   bool replace_lost_position(RoutedRequest& request) const;
   void send_request(RoutedRequest& request, Backend& node);
   void add_attempt(RoutedRequest& request, Upstream& upstream);
+  // Returns the client's part of `replies`, or an error if that must not be delivered.
+  std::string_view check_reply(const RoutedRequest& request, const Attempt& attempt, std::string_view replies);
   // Returns true if the client does not get the error `reply`, because another attempt may succeed.
   bool try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt, std::string_view reply);
   // The node to which the caller sends `request`, after `failed_node` has refused or delayed it. Null for no retry.
   Backend* choose_retry_node(RoutedRequest& request, const Backend& failed_node, RetryCause cause);
   void deliver_reply(RoutedRequest& request, std::string_view reply);
+  // Updates the metrics, the overload control and the SLOWLOG for a read of rows or tables that is being delivered.
+  void record_statistics(const RoutedRequest& request, std::string_view reply);
   void abandon_upstream(Upstream& upstream);
 
   SessionState& session_;

@@ -16,9 +16,9 @@ enum class RetryCause : uint8_t {
   kBehind,
   kStale,  // Also LOADING.
   kOverloaded,
-  kUnreadablePage,
-  kOutdated,  // The reply would go backward, or has aged past MAXSTALE.
-  kFinal,     // Any other error, such as a tenant's limit. Another node would not change it, or must not.
+  kUnreadablePage,  // Or, for LOG.READ, an unreadable history.
+  kOutdated,        // The reply would go backward, or has aged past MAXSTALE.
+  kFinal,           // Any other error, such as a tenant's limit. Another node would not change it, or must not.
 };
 inline constexpr size_t kRetryCauseCount = static_cast<size_t>(RetryCause::kFinal) + 1;
 using RetryCounts = std::array<uint8_t, kRetryCauseCount>;  // Of one request.

@@ -33,9 +33,13 @@ struct ByteRange {
 };
 
 struct RoutedRequest {
+  // True if it has a position and WAIT, and changes nothing.
   [[nodiscard]] bool is_read() const {
-    return type == RequestType::kRead || type == RequestType::kPinnedRead || type == RequestType::kSnapshotBegin;
+    return type == RequestType::kRead || type == RequestType::kPinnedRead || type == RequestType::kSnapshotBegin ||
+           is_log_command();
   }
+  // Its cursor or position is `options.after`. Its reply shows the log up to a position, and not the node's state.
+  [[nodiscard]] bool is_log_command() const { return type == RequestType::kLogWait || type == RequestType::kLogRead; }
 
   RequestType type = RequestType::kLocal;
   RequestState state = RequestState::kUnsent;
@@ -67,6 +71,7 @@ struct RoutedRequest {
   ReadOptions options;
   Position tenant_position = 0;            // The highest delivered for `tenants` before the first attempt.
   uint64_t position_generation = 0;        // Of DeliveredPositions, when `tenant_position` was read.
+  Position verified_position = 0;          // Of the attempt that has produced `reply`.
   TimePoint start_time;                    // When it entered the pipeline.
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.

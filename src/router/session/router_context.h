@@ -5,9 +5,11 @@
 
 #include "router/nodes/upstream_pool.h"
 #include "router/session/buffer_limiter.h"
+#include "router/session/feed_exclusions.h"
 #include "router/session/overload_control.h"
 #include "router/session/pipeline.h"
 #include "router/session/read_waits.h"
+#include "router/session/session_position.h"
 #include "server/session/diagnostic_commands.h"
 
 namespace fstore::router {
@@ -60,6 +62,7 @@ struct RouterContext {
   UpstreamPool upstreams;
   RetryPolicy retries{balancer, counters};
   OverloadControl overload;
+  FeedExclusions feed_exclusions;
   BufferLimiter buffers{options.buffer_limit_bytes};
   std::string spare_output;
   SlowLogLimiter slow_log_limiter;
@@ -87,11 +90,12 @@ class SessionState : public BufferLimiter::Client {
   Protocol protocol = Protocol::kResp2;
   std::shared_ptr<ClientEntry> client_entry =
       context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
-  Position position = 0;                // The highest in any delivered reply.
+  SessionPosition position;
+  bool has_lost_position = false;       // It closes after the replies to the started requests.
   TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.
   ReadWaits waits;
   OverloadControl::Client admission;
-  TimePoint write_reply_time = kDistantPast;  // Reads have waited for the session's own writes until then.
+  TimePoint command_end_time = kDistantPast;  // Of the last write or log command, behind which reads wait.
 };
 
 inline constexpr std::string_view kNoAuthReply = "-NOAUTH Authentication required.\r\n";

@@ -233,9 +233,9 @@ void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) 
 
 void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
   const Position position = request.position.value_or(0);
-  session_.position = std::max(session_.position, position);
+  session_.position.record_reply(position, context_.directory.get_primary_start_position());
   context_.delivered_positions.record_position(request.tenants, position);
-  session_.write_reply_time = context_.get_time();
+  session_.command_end_time = context_.get_time();
   session_.pipeline.append_output(request.reply);
   context_.counters.write_durations.record_duration(context_.get_time() - request.arrival_time);
   session_.pipeline.remove_first_request();

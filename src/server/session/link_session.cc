@@ -339,6 +339,9 @@ Task<> LinkSession::revoke_logins() {
       continue;
     link_login.refresh_user();
     if (!may_open_link(link_login.get_permissions())) {
+      // The writes in flight get their replies, as after a change of a router's password.
+      drain();
+      co_await sleep_for(worker_.context.options.write_timeout);
       is_finished_ = true;
       co_return schedule_flush();
     }

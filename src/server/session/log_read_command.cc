@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <array>
+#include <map>
 
 namespace fstore {
 namespace {
@@ -78,7 +79,7 @@ class LogRead {
     worker_.counters.denied_requests.increment();
   }
 
-  // These two return false after they have replied with an error.
+  // These five return false after they have replied with an error.
   bool select_prefixes() {
     prefixes_ = intersect_prefixes(session_.login.get_permissions().get_readable_tables(), request_.prefix);
     if (!prefixes_.empty()) return true;
@@ -90,34 +91,51 @@ class LogRead {
   }
 
   bool admit_request() {
-    for (const TenantLimit limit : {TenantLimit::kReads, TenantLimit::kReadBytes}) {
-      if (!worker_.tenants.limits_any_tenant(limit)) continue;
-      for (const std::string& prefix : prefixes_) {
-        const TenantId tenant = get_tenant(prefix);
-        const TenantSettings settings = worker_.tenants.get_settings(tenant);
-        if (tenant == kNoTenant ||
-            worker_.tenants.get_registry().is_within_rate(tenant, limit, settings, start_time_)) {
-          continue;
-        }
-        session_.reader.refuse_read(Refusal::kUnavailable,
-                                    describe_exceeded_limit(worker_.tenants.get_tenant_name(prefix), limit, settings));
-        return false;
-      }
+    return check_limit(TenantLimit::kReadBytes) &&
+           try_charge_tenants(TenantLimit::kReads, std::vector<size_t>(prefixes_.size(), 1));
+  }
+
+  bool check_limit(TenantLimit limit) {
+    if (!worker_.tenants.limits_any_tenant(limit)) return true;
+    return std::ranges::all_of(prefixes_, [&](std::string_view prefix) {
+      const TenantId tenant = get_tenant(prefix);
+      return tenant == kNoTenant ||
+             worker_.tenants.get_registry().is_within_rate(tenant, limit, worker_.tenants.get_settings(tenant),
+                                                           get_current_time()) ||
+             refuse_for_limit(prefix, limit);
+    });
+  }
+
+  // `amounts` are by prefix. As for a read of rows, concurrent requests do not all pass a limit.
+  bool try_charge_tenants(TenantLimit limit, const std::vector<size_t>& amounts) {
+    if (!worker_.tenants.limits_any_tenant(limit)) return true;
+    std::map<TenantId, std::pair<std::string_view, size_t>> charges;  // A prefix of the tenant, and its sum.
+    for (size_t index = 0; index < prefixes_.size(); ++index) {
+      if (prefixes_[index].empty() || amounts[index] == 0) continue;
+      auto& [prefix, amount] = charges[get_tenant(prefixes_[index])];
+      prefix = prefixes_[index];
+      amount += amounts[index];
     }
-    for (const std::string& prefix : prefixes_) charge_tenant(prefix, TenantLimit::kReads, 1);
-    return true;
+    // Checking all first keeps a refused request from being charged to some, unless another thread intervenes.
+    if (charges.size() > 1 && !check_limit(limit)) return false;
+    return std::ranges::all_of(charges, [&](const auto& entry) {
+      const auto& [tenant, charge] = entry;
+      return worker_.tenants.get_registry().try_record_usage(tenant, limit, worker_.tenants.get_settings(tenant),
+                                                             charge.second, get_current_time()) ||
+             refuse_for_limit(charge.first, limit);
+    });
+  }
+
+  bool refuse_for_limit(std::string_view prefix, TenantLimit limit) {
+    session_.reader.refuse_read(Refusal::kUnavailable,
+                                describe_exceeded_limit(worker_.tenants.get_tenant_name(prefix), limit,
+                                                        worker_.tenants.get_settings(get_tenant(prefix))));
+    return false;
   }
 
   // A consumer of all tables belongs to no tenant, so that one tenant's limit does not delay the others' changes.
   [[nodiscard]] TenantId get_tenant(std::string_view prefix) const {
     return prefix.empty() ? kNoTenant : get_tenant_id(worker_.tenants.get_tenant_name(prefix));
-  }
-
-  void charge_tenant(std::string_view prefix, TenantLimit limit, uint64_t amount) {
-    if (prefix.empty() || amount == 0 || !worker_.tenants.limits_any_tenant(limit)) return;
-    const TenantId tenant = get_tenant(prefix);
-    worker_.tenants.get_registry().record_usage(tenant, limit, worker_.tenants.get_settings(tenant), amount,
-                                                get_current_time());
   }
 
   [[nodiscard]] bool is_node_stale(TimePoint now) const {
@@ -179,8 +197,8 @@ class LogRead {
       return session_.reader.refuse_read(Refusal::kUnavailable,
                                          "the node is still reading the history up to the cursor; repeat the request");
     }
+    if (!try_charge_tenants(TenantLimit::kReadBytes, byte_counts_)) return;
     for (size_t index = 0; index < prefixes_.size(); ++index) {
-      charge_tenant(prefixes_[index], TenantLimit::kReadBytes, byte_counts_[index]);
       if (prefixes_[index].empty()) continue;
       worker_.tenant_counter.count_read(worker_.tenants.get_tenant_name(prefixes_[index]), byte_counts_[index]);
     }

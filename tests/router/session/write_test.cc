@@ -75,6 +75,15 @@ TEST_F(RouterWriteTest, SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout) 
   EXPECT_EQ(take_replies(), ":11\r\n");
 }
 
+TEST_F(RouterWriteTest, SwitchoverExtendsTheWaitOfWritesOnlyForItsFirstSeconds) {
+  nodes_[0].report.is_primary = false;
+  nodes_[0].report.term = 2;
+  run_for(15s);
+  send_commands("ROW.PUT t k v");
+  run_for(4s);
+  EXPECT_EQ(take_replies(), "-UNAVAILABLE the router reaches no primary\r\n");
+}
+
 TEST_F(RouterWriteTest, WriteWaitsForASlowSuccessorAfterTheStoppingPrimaryHasExited) {
   nodes_[0].report.is_draining = true;
   run_for(100ms);

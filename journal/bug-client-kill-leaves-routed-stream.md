@@ -1,0 +1,10 @@
+# `CLIENT KILL` on a node counted a routed client, and left it running
+
+**Symptom.** The command replied 1, and the stream and its request went on. Found by an independent tester (a model) of the router.
+
+**Cause.** It shut down a descriptor, and a stream has none.
+
+**Fix.** The stream's thread closes it, unless it has passed to another user since the match. Closing alone would make the router repeat the request, so the node first sends the frame `kKill`, on which the router closes its client's connection.
+That frame has the number of bytes that the node has executed, which shows whether it was meant for the stream's previous client. A router of 0.5.0 ignores it, and repeats the request.
+
+**Test.** `test_client_kill_on_a_node_closes_the_routed_connection` in tests/integration/test_router_links.py.

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/format/types.h"
+
+namespace fstore::router {
+
+// The highest position in the replies that one session has delivered, and the earlier ones that may have been lost.
+//
+// A routed connection outlives its nodes, so it can continue after a repair, a rollback or an accepted loss. The new
+// history starts above the lost positions, which therefore satisfy AFTER. So a position from before the start of the
+// present primary is *unverified* until a node beyond that start has looked it up in its position gaps.
+class SessionPosition {
+ public:
+  [[nodiscard]] Position get_highest() const { return highest_; }
+  // `start_position` is NodeDirectory::get_primary_start_position(), here and below.
+  [[nodiscard]] bool has_unverified(Position start_position) const {
+    return !passed_positions_.empty() || precedes(start_position);
+  }
+  // In ascending order.
+  [[nodiscard]] std::vector<Position> list_unverified(Position start_position) const;
+  // For a delivered reply, whose node has verified the unverified positions up to `verified_position`.
+  void record_reply(Position position, Position start_position, Position verified_position = 0);
+
+ private:
+  [[nodiscard]] bool precedes(Position position) const { return highest_ != 0 && highest_ < position; }
+
+  Position highest_ = 0;
+  std::vector<Position> passed_positions_;  // Unverified, and below `highest_`. At most one per primary.
+};
+
+// Appends a read that gets DIVERGED if `position` is lost. It follows the client's read on the same stream, so it works
+// for every command, and never sees an earlier state than that read.
+void append_verification(Position position, std::string& output);
+
+struct VerifiedReply {
+  std::string_view reply;  // To the client's read.
+  std::string_view error;  // Of a verification, preferably DIVERGED. Empty if all have succeeded.
+};
+// `replies` are those to a read and to its verifications.
+VerifiedReply split_verifications(std::string_view replies);
+
+}  // namespace fstore::router
