@@ -142,9 +142,10 @@ Status run_node(const NodeArguments& arguments) {
                options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
 
   NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
-  return wait_for_termination(
+  FSTORE_RETURN_IF_ERROR(wait_for_termination(
       signals, **security, arguments.has_drain_period ? std::optional(arguments.drain_period) : std::nullopt,
-      [&](auto period) { return process.drain(period); }, process.get_fatal_error());
+      [&](auto period) { return process.drain(period); }, process.get_fatal_error()));
+  return process.check_log_is_stored();  // A second signal may have ended the drain.
 }
 
 void add_tenant_options(CLI::App& command, NodeArguments& arguments) {

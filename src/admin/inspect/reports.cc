@@ -256,6 +256,10 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
       findings.notes.push_back(fmt::format("the object totals leave out the {} log segments of the history",
                                            root.get_log_floor() - root.get_oldest_log_slot().sequence));
     }
+    if (root.has_open_generation(store.get_location())) {
+      findings.notes.push_back(fmt::format(
+          "writes commit on log nodes, which may hold acknowledged writes after position {}", log.end_position));
+    }
     for (const std::string& prefix : prefixes)
       FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {prefix}, count_object));
     report = {{"database_id", fmt::format("{:016x}", root.get_public_id(store.get_location()))},

@@ -31,8 +31,10 @@ class Node final : public NodeApi {
   // Completes if the node cannot go on, such as on a prefix that holds something else. It has one consumer.
   [[nodiscard]] Future<Error> get_fatal_error() const { return errors_.get_fatal_error(); }
   // Refuses further writes and takeovers. Completes when all earlier writes have replies and, if a follower is willing,
-  // it has taken over.
+  // it has taken over. It also waits for check_log_is_stored() while the stored log advances, and has its result.
   Future<Status> drain();
+  // Thread-safe. Fails while log nodes may hold the only copy of writes that this node has acknowledged or taken over.
+  [[nodiscard]] Status check_log_is_stored() const { return roles_.check_log_is_stored(); }
   // Thread-safe. See SharedCache.
   Future<Status> hand_over_packs() { return shared_cache_.hand_over_packs(); }
 

@@ -1,5 +1,6 @@
 #include "cluster/node/role_driver.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -20,6 +21,10 @@ constexpr Duration kPromotionTimeout = 30s;
 constexpr Duration kFailingStartCheckInterval = 5s;
 constexpr Duration kMaxProbeAge = 4 * kProbeInterval;
 constexpr Duration kMaxClientContactAge = 10s;
+// Without progress. Below the 30 s after which systemd and Kubernetes kill the process, which could then report
+// nothing.
+constexpr Duration kLogUploadTimeout = 20s;
+constexpr Duration kDrainRootPollInterval = 100ms;
 
 Task<bool> move_log_to_store(Primary& primary) {
   co_await primary.move_log_to_store();
@@ -171,8 +176,9 @@ void RoleDriver::enter_state(RoleState previous, const Status& step_status) {
       return start_step(wait_until_deposed());
     case kSuspended:
       spdlog::info("suspending writes: {}", is_draining_ ? "this node is stopping" : "a follower is being promoted");
-      [[fallthrough]];
+      return start_step(wait_until_deposed());
     case kStopped:
+      log_move_ = role_tasks_.spawn(move_log_to_store(*components_.primary));
       return start_step(wait_until_deposed());
     case kResigning:
       return start_step(decide_writes_in_flight());
@@ -198,6 +204,7 @@ void RoleDriver::start_leading(const Leadership& leadership) {
   components_.follower.reset();
   components_.own_term = leadership.root.root.term;
   verifier_.begin_own_term(components_.own_term);
+  last_led_term_ = components_.own_term;
   is_primary_ = true;
   replica_.engine.certify_freshness(leadership.log_end.get_freshness());
   replica_.errors.mark_started();
@@ -249,6 +256,7 @@ Task<Status> RoleDriver::claim_term() {
   const std::string_view reason = describe_takeover_reason(machine_.get_takeover_reason());
   record_rare_branch(reason);
   spdlog::info("taking over from term {} ({})", term, reason);
+  last_claimed_term_ = term + 1;
   components_.publisher = std::make_unique<LogPublisher>(replica_, responder_, term + 1, options_.membership);
   Result<Leadership> leadership = co_await take_over(
       replica_, log_, *current, options_.advertise_address, random_(), candidate_.get_reported_end(),
@@ -306,13 +314,26 @@ void RoleDriver::submit_purge_request(PurgeRequest request, Promise<PurgeReply> 
 }
 
 Task<Status> RoleDriver::promote() {
-  if (components_.primary) co_return Status();
   if (!options_.is_promotable()) {
     co_return make_error(ErrorCode::kInvalidArgument, "this follower was started without --promotable");
   }
-  promotion_deadline_ = get_current_time() + kPromotionTimeout;
+  const TimePoint request_time = get_current_time();
+  const TimePoint deadline = request_time + kPromotionTimeout;
+  // A primary may have been replaced without its knowledge. It then finds that out, and takes over like any follower.
+  for (; components_.primary && !is_draining_; co_await sleep_for(kSwitchoverTickInterval)) {
+    const bool is_confirmed = replica_.engine.get_snapshot()->freshness.servable.time >= request_time;
+    if (is_confirmed && machine_.get_state() == kLeading) co_return Status();
+    if (get_current_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "timeout after {} ms; this node cannot confirm that it is the primary",
+                           to_milliseconds(kPromotionTimeout));
+    }
+    replica_.freshness.request_proof(request_time);
+  }
+  if (is_draining_) co_return make_error(ErrorCode::kUnavailable, "this node is stopping");
+  promotion_deadline_ = std::max(promotion_deadline_, deadline);
   const uint64_t generation = promotion_answered_.get_generation();
-  co_await promotion_answered_.wait(promotion_deadline_);
+  co_await promotion_answered_.wait(deadline);
   if (promotion_answered_.get_generation() != generation) co_return promotion_status_;
   co_return make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
                        to_milliseconds(kPromotionTimeout));
@@ -326,20 +347,50 @@ void RoleDriver::answer_promotions(Status status) {
 
 Task<Status> RoleDriver::drain() {
   is_draining_ = true;
-  if (!components_.primary) co_return Status();
-  while ((components_.primary && machine_.get_state() != kStopped) || write_gate_.has_held_writes()) {
+  const bool was_primary = components_.primary != nullptr;
+  while (was_primary && ((components_.primary && machine_.get_state() != kStopped) || write_gate_.has_held_writes())) {
     co_await sleep_for(kSwitchoverTickInterval);
   }
-  // Without a successor, the bucket is to be the whole database.
-  const TimePoint store_deadline = get_current_time() + options_.primary.write_timeout / 2;
-  if (components_.primary) {
-    const Future<bool> is_stored = role_tasks_.spawn(move_log_to_store(*components_.primary));
-    while (components_.primary && !is_stored.is_ready() && get_current_time() < store_deadline) {
-      co_await sleep_for(kSwitchoverTickInterval);
+  co_await wait_for_stored_log();
+  if (was_primary) co_await write_gate_.wait_for_redirection();
+  co_return check_log_is_stored();
+}
+
+bool RoleDriver::is_log_upload_pending() const {
+  if (components_.primary) return machine_.get_state() != kStopped || !log_move_ || !log_move_->is_ready();
+  if (machine_.get_state() != kClaiming) return !check_log_is_stored();
+  // The claim may have deposed the only other node that would store the log.
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  return root->generation.is_open() || !root->log_nodes.addresses.empty();
+}
+
+Task<> RoleDriver::wait_for_stored_log() {
+  TaskGroup root_reads;
+  Position stored_position = replica_.engine.get_stored_position();
+  TimePoint read_time = get_current_time();
+  for (TimePoint progress_time = read_time; is_log_upload_pending(); co_await sleep_for(kSwitchoverTickInterval)) {
+    const TimePoint now = get_current_time();
+    const Position position = replica_.engine.get_stored_position();
+    if (std::exchange(stored_position, position) != position) progress_time = now;
+    if (now - progress_time >= kLogUploadTimeout) co_return;
+    // Only the root shows that a successor has replaced the generation.
+    if (!components_.publisher && root_reads.get_task_count() == 0 && now - read_time >= kDrainRootPollInterval) {
+      read_time = now;
+      root_reads.spawn(replica_.roots.read_root());
     }
   }
-  co_await write_gate_.wait_for_redirection();
-  co_return Status();
+}
+
+// A generation is replaced only once the store has all its batches.
+Status RoleDriver::check_log_is_stored() const {
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (!root || !root->has_open_generation(replica_.store.get_location())) return {};
+  const bool has_claimed = root->term == last_claimed_term_ && root->primary_address == options_.advertise_address;
+  if (!has_claimed && root->generation.term != last_led_term_) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "stopped before the store had the whole log: the writes after position {} may be only on the log "
+                    "nodes {}; keep their disks, and start a primary to store them",
+                    replica_.engine.get_stored_position(), fmt::join(root->generation.members, ", "));
 }
 
 }  // namespace fstore

@@ -17,7 +17,8 @@ class RoleDriver {
              ChallengeResponder& responder, PrimaryVerifier& verifier, uint64_t random_seed);
 
   Task<> run();
-  // These three are thread-safe.
+  // These four are thread-safe.
+  [[nodiscard]] Status check_log_is_stored() const;
   [[nodiscard]] LogStatus get_log_status() const { return log_.get_status(); }
   [[nodiscard]] const std::atomic<bool>& is_primary() const { return is_primary_; }
   [[nodiscard]] QueueStatistics get_log_statistics() const { return log_capacity_.get_statistics(); }
@@ -51,6 +52,9 @@ class RoleDriver {
   Task<> follow_if_start_fails();
   Task<> veto_takeovers(bool has_predecessor);
   void answer_promotions(Status status);
+  [[nodiscard]] bool is_log_upload_pending() const;
+  // Gives up if the stored log does not advance.
+  Task<> wait_for_stored_log();
 
   const NodeOptions& options_;
   const NodeEnvironment& environment_;
@@ -66,7 +70,10 @@ class RoleDriver {
   std::optional<LocalCoordinatorLink> coordinator_link_;
   std::atomic<bool> is_primary_ = false;
   std::atomic<TimePoint> client_contact_time_ = kDistantPast;
+  std::atomic<Term> last_claimed_term_ = 0;  // The claim may have failed.
+  std::atomic<Term> last_led_term_ = 0;
   bool is_draining_ = false;
+  std::optional<Future<bool>> log_move_;         // It starts in RoleState::kStopped.
   TimePoint promotion_deadline_ = kDistantPast;  // Of the last unanswered promote().
   Status promotion_status_;
   Signal promotion_answered_;

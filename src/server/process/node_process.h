@@ -38,8 +38,9 @@ class NodeProcess {
 
   [[nodiscard]] Future<Error> get_fatal_error() const { return node_->get_fatal_error(); }
   // Makes the node unready, and refuses writes and takeovers. A follower then serves reads for `period`, which by
-  // default is 0 unless a load balancer watches it. Completes when clients have their replies, within a bounded time.
+  // default is 0 unless a load balancer watches it. Completes when clients have their replies. See also Node::drain().
   Future<Status> drain(std::optional<Duration> period);
+  [[nodiscard]] Status check_log_is_stored() const { return node_->check_log_is_stored(); }
 
  private:
   Task<> poll_while_primary(Duration poll_time);

@@ -29,8 +29,9 @@ Task<> lose_log_disks_after_shutdown(DamageContext& context) {
   for (SimulatedNode& node : context.cluster.get_nodes()) {
     if (&node != &primary) node.crash();
   }
-  std::ignore = co_await primary.get_node().drain();
+  const Status status = co_await primary.get_node().drain();
   primary.crash();
+  if (!status) co_return;
   for (SimulatedLogNode& node : context.cluster.get_log_nodes()) node.replace_disk("");
 }
 
