@@ -1,5 +1,7 @@
 #include "cluster/primary/transaction_validator.h"
 
+#include <bit>
+
 #include "cluster/primary/row_update.h"
 
 namespace fstore {
@@ -9,9 +11,10 @@ using Type = Mutation::Type;
 
 namespace {
 
-// Keeps the log segment within the size that readers accept.
-constexpr size_t kMaxPrefixDropBytes = 256 * kMiB;
-constexpr size_t kDropOverheadBytes = 16;
+WriteResult make_record_size_failure(std::string_view advice) {
+  return {Outcome::kTooLarge, 0,
+          fmt::format("the write exceeds the limit of {} MiB of log; {}", kMaxRecordBytes / kMiB, advice)};
+}
 
 }  // namespace
 
@@ -20,6 +23,17 @@ void ResolvedTransaction::apply_schema_change(const Operation& operation) {
   schema.names.apply_schema_change(operation);
   if (operation.type == OperationType::kSetLease)
     lease_editor.apply_change(decode_valid_value<Lease>(operation.value), schema.leases);
+}
+
+bool ResolvedTransaction::measure_new_operations() {
+  const auto get_bytes = [](uint64_t value) -> size_t { return (std::bit_width(value | 1) + 6) / 7; };
+  for (; measured_count < record.size(); ++measured_count) {
+    const Operation& operation = record[measured_count];
+    record_bytes += 1 + get_bytes(operation.table) + get_bytes(operation.key.size()) + operation.key.size() +
+                    get_bytes(operation.value.size()) + operation.value.size() +
+                    (operation.deadline_ms != kNoDeadlineMs ? get_bytes(operation.deadline_ms) : 0);
+  }
+  return record_bytes <= kMaxRecordBytes;
 }
 
 bool drop_other_tables(Validation& validation, size_t max_table_count) {
@@ -34,15 +48,11 @@ bool drop_other_tables(Validation& validation, size_t max_table_count) {
     for (std::string& name : names) {
       const TableId table = resolved->schema.names.find_name(name)->get_table();
       if (table / kImportTableCount == kept_import) continue;
-      resolved->prefix_drop_bytes += kDropOverheadBytes + name.size();
       resolved->record.push_back({OperationType::kDropTable, table, resolved->buffers.emplace_front(std::move(name))});
       resolved->apply_schema_change(resolved->record.back());
     }
-    if (resolved->prefix_drop_bytes > kMaxPrefixDropBytes) {
-      validation = WriteResult{
-          Outcome::kLeaseConflict, 0,
-          fmt::format("dropping the other tables of the prefix takes over {} MiB of log; drop some of them first",
-                      kMaxPrefixDropBytes / kMiB)};
+    if (!resolved->measure_new_operations()) {
+      validation = make_record_size_failure("drop some of the other tables of the prefix first");
       return true;
     }
     max_table_count -= names.size();
@@ -60,6 +70,7 @@ TransactionValidator::TransactionValidator(size_t max_operation_count, const Sch
 bool TransactionValidator::apply_mutations(std::span<const Mutation> mutations, const Snapshot& snapshot) {
   return std::ranges::all_of(mutations, [&](const Mutation& mutation) {
     apply_mutation(mutation, snapshot);
+    if (!failure_ && !resolved_.measure_new_operations()) failure_ = make_record_size_failure("split it");
     return !failure_ && !(is_missing_page_ && conditions_.is_round_full());
   });
 }
@@ -117,7 +128,11 @@ void TransactionValidator::apply_to_missing_table(const Mutation& mutation) {
 void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
   using enum RowUpdate::Action;
   resolved_.copied_bytes += row.value.size();
-  if (resolved_.copied_bytes > kMaxCopiedValueBytes) return set_failure(Outcome::kTooLarge, {});
+  if (resolved_.copied_bytes > kMaxCopiedValueBytes) {
+    return set_failure(
+        Outcome::kTooLarge,
+        fmt::format("the values that the transaction reads exceed the limit of {} bytes", kMaxCopiedValueBytes));
+  }
   RowReport report = evaluate_update(mutation, row, get_time());
   switch (report.effect == RowReport::Effect::kApplied ? mutation.update.action : kNone) {
     case kNone:

@@ -12,6 +12,10 @@
 
 namespace fstore {
 
+// Of the encoded operations of one record. With the up to 1 MiB of records before it, it fits a batch of the log nodes.
+// Writes can move there between a validation and its commit, so the limit applies in every mode.
+inline constexpr size_t kMaxRecordBytes = 126 * kMiB;
+
 struct Schema {
   TableNames names;
   TableId next_table_id = 0;
@@ -28,6 +32,8 @@ struct ResolvedTransaction {
 
   // Changes `schema`, but leaves its `next_table_id` to the caller.
   void apply_schema_change(const Operation& operation);
+  // Updates `record_bytes`, and returns false if it exceeds kMaxRecordBytes.
+  bool measure_new_operations();
 
   LogRecord record;
   Schema schema;  // After the transaction.
@@ -38,7 +44,8 @@ struct ResolvedTransaction {
   size_t copied_bytes = 0;               // Of the old values that its updates return or write again.
   bool is_sorted = false;                // By a RecordSorter.
   std::vector<PrefixDrop> prefix_drops;  // Left to drop_other_tables().
-  size_t prefix_drop_bytes = 0;          // Of the operations that it has added.
+  size_t measured_count = 0;
+  size_t record_bytes = 0;  // Of the first `measured_count` operations, as encoded.
   LeaseEditor lease_editor;
 };
 // A condition cannot be evaluated before the ConditionReader's missing pages are fetched.

@@ -17,7 +17,7 @@ namespace fstore::quorum {
 inline constexpr size_t kMemberCount = 3;
 // A batch is committed once this many members have synced it.
 inline constexpr size_t kQuorumSize = 2;
-// Twice the limit of a transaction.
+// Above the largest record, with the records that share its batch.
 inline constexpr size_t kMaxBatchBytes = 128 * kMiB;
 
 using BatchIndex = uint64_t;

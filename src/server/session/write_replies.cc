@@ -47,8 +47,7 @@ std::string describe_write_failure(const WriteResult& result) {
       return fmt::format("ERR position={} the value of row {} of table {} is not an integer or out of range",
                          result.position, quote_text(result.key), quote_text(result.detail));
     case Outcome::kTooLarge:
-      return fmt::format("ERR position={} the values that the transaction reads exceed the limit of {} bytes",
-                         result.position, kMaxCopiedValueBytes);
+      return fmt::format("ERR position={} {}", result.position, result.detail);
     case Outcome::kNeedsUpgrade:
       return "ERR rows with deadlines need stored format 5; run fstore upgrade";
     case Outcome::kDiverged:
