@@ -95,6 +95,27 @@ TEST_F(LogMemberTest, DamagedFrameHidesNoOtherAndIsErasedAtTheStart) {
   EXPECT_EQ(send_request<Read>(0, 2).batches, Batches{"third"});
 }
 
+TEST_F(LogMemberTest, UnreadableBlockHidesNoOtherFrameAndIsErasedAtTheStart) {
+  commit_batches({"first", "second secret", "third"});
+  nodes[0].disk.unreadable_offset = nodes[0].disk.bytes.find("second");
+  nodes[0].restart_process();
+  ASSERT_TRUE(nodes[0].is_listening());
+  EXPECT_FALSE(is_on_disk("secret"));
+  EXPECT_EQ(send_request<Read>(0).batches, Batches{"first"});
+  EXPECT_EQ(send_request<Read>(0, 2).batches, Batches{"third"});
+}
+
+TEST_F(LogMemberTest, OverwriteWaitsForSpace) {
+  nodes[0].disk.refuses_overwrites = nodes[1].disk.refuses_overwrites = true;
+  append_batch("a");
+  EXPECT_FALSE(wait_until_committed());
+  EXPECT_FALSE(nodes[0].has_failed());
+  EXPECT_TRUE(nodes[0].member->get_file().is_full());
+  nodes[0].disk.refuses_overwrites = false;
+  EXPECT_TRUE(wait_until_committed());
+  EXPECT_FALSE(nodes[0].member->get_file().is_full());
+}
+
 TEST_F(LogMemberTest, FullDisksDelayCommitsUntilATrim) {
   const std::string batch(300 * kKiB, 'x');
   commit_batches({batch, batch, batch});

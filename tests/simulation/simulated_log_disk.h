@@ -27,6 +27,9 @@ class SimulatedLogDisk final : public LogDisk {
     return start_write(extent.offset, std::string(extent.byte_count, '\0'));
   }
   Future<Result<std::string>> read_blocks(Extent extent) override {
+    if (unreadable_offset >= extent.offset && unreadable_offset < extent.get_end()) {
+      return make_ready_future<Result<std::string>>(make_error(ErrorCode::kUnavailable, "input/output error"));
+    }
     Promise<Result<std::string>> promise;
     complete_later(
         [this, promise, extent]() mutable { promise.set_value(bytes.substr(extent.offset, extent.byte_count)); });
@@ -50,6 +53,8 @@ class SimulatedLogDisk final : public LogDisk {
   Duration latency = 200us;
   size_t file_system_bytes = SIZE_MAX;
   bool fails_writes = false;
+  bool refuses_overwrites = false;          // As a full file system that copies on write does.
+  uint64_t unreadable_offset = UINT64_MAX;  // Until it is written.
   size_t frame_write_count = 0;
 
  private:
@@ -59,11 +64,13 @@ class SimulatedLogDisk final : public LogDisk {
   };
 
   void apply_write(const Write& write) {
+    if (unreadable_offset - write.offset < write.blocks.size()) unreadable_offset = UINT64_MAX;
     bytes.resize(std::max(bytes.size(), write.offset + write.blocks.size()));
     bytes.replace(write.offset, write.blocks.size(), write.blocks);
   }
   Future<Status> start_write(uint64_t offset, std::string blocks) {
     if (fails_writes) return make_ready_future<Status>(make_error(ErrorCode::kUnavailable, "input/output error"));
+    if (refuses_overwrites) return make_ready_future<Status>(make_error(ErrorCode::kStoreFull, "no space"));
     Promise<Status> promise;
     complete_later([this, promise, write = writes_.insert(writes_.end(), {offset, std::move(blocks)})]() mutable {
       apply_write(*write);

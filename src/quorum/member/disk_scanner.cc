@@ -1,11 +1,16 @@
 #include "quorum/member/disk_scanner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace fstore::quorum {
 namespace {
 
 constexpr size_t kScanBytes = 8 * kMiB;
+constexpr int kBlockReadAttemptCount = 3;
+// More failures are those of the device or of its connection, whose data may still be intact.
+constexpr size_t kMaxUnreadableBlockCount = 256;
 
 // Reads a disk in ascending order, in large requests.
 class SequentialReader {
@@ -18,6 +23,8 @@ class SequentialReader {
       const uint64_t byte_count =
           std::clamp<uint64_t>(kScanBytes, extent.byte_count, disk_.get_initial_bytes() - extent.offset);
       Result<std::string> bytes = co_await disk_.read_blocks({extent.offset, byte_count});
+      if (has_error_code(bytes, ErrorCode::kUnavailable))
+        bytes = co_await read_single_blocks({extent.offset, byte_count});
       FSTORE_CO_RETURN_IF_ERROR(bytes);
       buffer_ = std::move(*bytes);
       buffer_offset_ = extent.offset;
@@ -26,7 +33,26 @@ class SequentialReader {
   }
 
  private:
+  // An unreadable block gets bytes that are neither zeros nor a frame, so that it is erased like any damaged one.
+  Task<Result<std::string>> read_single_blocks(Extent extent) {
+    std::string bytes;
+    for (uint64_t offset = extent.offset; offset < extent.get_end(); offset += kBlockBytes) {
+      Result<std::string> block = co_await disk_.read_blocks({offset, kBlockBytes});
+      for (int count = 1; !block && count < kBlockReadAttemptCount; ++count) {
+        block = co_await disk_.read_blocks({offset, kBlockBytes});
+      }
+      if (!block) {
+        if (++unreadable_count_ > kMaxUnreadableBlockCount) co_return block;
+        spdlog::warn("the block at offset {} is unreadable: {}", offset, block.error().message);
+        block = std::string(kBlockBytes, '\xff');
+      }
+      bytes += *block;
+    }
+    co_return bytes;
+  }
+
   LogDisk& disk_;
+  size_t unreadable_count_ = 0;
   std::string buffer_;
   uint64_t buffer_offset_ = 0;
 };

@@ -54,7 +54,7 @@ std::optional<Extent> FrameFile::allocate_extent(uint64_t byte_count) {
 
 Task<> FrameFile::write_extent(Extent extent, std::string blocks) {
   const TimePoint start_time = get_current_time();
-  co_await stop_on_failure(co_await disk_.write_blocks(extent.offset, std::move(blocks)));
+  co_await overwrite_blocks([&] { return disk_.write_blocks(extent.offset, blocks); });
   sync_durations_.add_duration(get_current_time() - start_time);
 }
 
@@ -66,7 +66,7 @@ Task<> FrameFile::erase_extents(std::vector<Extent> extents) {
       run.byte_count += extents[index++].byte_count;
     for (uint64_t offset = run.offset; offset < run.get_end(); offset += kZeroingBytes) {
       const Extent part{offset, std::min(kZeroingBytes, run.get_end() - offset)};
-      co_await stop_on_failure(co_await disk_.zero_blocks(part));
+      co_await overwrite_blocks([&] { return disk_.zero_blocks(part); });
       add_free_extent(part);
     }
   }
@@ -109,6 +109,20 @@ Task<> FrameFile::grow_file() {
     file_bytes_ = extent.get_end();
     add_free_extent(extent);
   }
+}
+
+// A file system that copies on write needs space even for that. Each attempt writes and syncs all the blocks.
+Task<> FrameFile::overwrite_blocks(absl::FunctionRef<Future<Status>()> start_write) {
+  Status status = co_await start_write();
+  if (has_error_code(status, ErrorCode::kStoreFull)) {
+    if (blocked_write_count_++ == 0) spdlog::warn("the log waits for space: {}", status.error().message);
+    while (has_error_code(status, ErrorCode::kStoreFull)) {
+      co_await sleep_for(kGrowthRetryDelay);
+      status = co_await start_write();
+    }
+    --blocked_write_count_;
+  }
+  if (!status) co_await stop_on_failure(status);
 }
 
 Task<> FrameFile::stop_on_failure(Status status) {

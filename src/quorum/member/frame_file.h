@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "quorum/member/disk_scanner.h"
@@ -11,8 +13,8 @@ namespace fstore::quorum {
 // The space of a log node's file. A frame is written only to blocks that were zeroed and synced before. Its sync then
 // changes no metadata of the file system, and no free block holds a row.
 //
-// After a failed write, the kernel no longer tells what is durable. So that operation never completes, and
-// get_failure() becomes ready. The process then has to exit, which seals its generations.
+// After a write has failed for another reason than space, the kernel no longer tells what is durable. So that operation
+// never completes, and get_failure() becomes ready. The process then has to exit, which seals its generations.
 class FrameFile {
  public:
   // The file grows on demand, up to `capacity_bytes`.
@@ -32,8 +34,10 @@ class FrameFile {
   [[nodiscard]] Future<Error> get_failure() const { return failure_.get_future(); }
   [[nodiscard]] uint64_t get_capacity_bytes() const { return std::max(capacity_bytes_, file_bytes_); }
   [[nodiscard]] uint64_t get_used_bytes() const { return file_bytes_ - free_bytes_; }
-  // True while an allocation lacks space and the file cannot grow.
-  [[nodiscard]] bool is_full() const { return requested_bytes_ > 0 && (!can_grow() || is_file_system_full_); }
+  // True while an allocation lacks space and the file cannot grow, or the file system has no space for a write.
+  [[nodiscard]] bool is_full() const {
+    return blocked_write_count_ > 0 || (requested_bytes_ > 0 && (!can_grow() || is_file_system_full_));
+  }
   [[nodiscard]] const HistogramCounts& get_sync_durations() const { return sync_durations_; }
 
  private:
@@ -41,6 +45,7 @@ class FrameFile {
   [[nodiscard]] bool has_free_extent(uint64_t byte_count) const;
   void add_free_extent(Extent extent);
   Task<> grow_file();
+  Task<> overwrite_blocks(absl::FunctionRef<Future<Status>()> start_write);
   Task<> stop_on_failure(Status status);
 
   LogDisk& disk_;
@@ -50,6 +55,7 @@ class FrameFile {
   uint64_t free_bytes_ = 0;
   uint64_t requested_bytes_ = 0;  // The smallest allocation that has failed and still would, or 0.
   bool is_file_system_full_ = false;
+  size_t blocked_write_count_ = 0;
   HistogramCounts sync_durations_;
   Promise<Error> failure_;
   Signal space_changed_;

@@ -153,8 +153,35 @@ void FileLogDisk::start_blocking_write(uint64_t offset, std::string bytes, Promi
 
 Future<Status> FileLogDisk::zero_blocks(Extent extent) {
   Promise<Status> promise;
-  background_loop_.post([this, promise, extent]() mutable { promise.set_value(write_and_sync(file_, extent, "")); });
+  background_loop_.post([this, promise, extent]() mutable {
+    // Extending the file would hide a truncation.
+    const Status status = compare_file_with_path().and_then([&] { return write_and_sync(file_, extent, ""); });
+    if (status) min_file_bytes_ = std::max(min_file_bytes_, extent.get_end());
+    promise.set_value(status);
+  });
   return promise.get_future();
+}
+
+Future<Status> FileLogDisk::check_file() {
+  Promise<Status> promise;
+  background_loop_.post([this, promise]() mutable { promise.set_value(compare_file_with_path()); });
+  return promise.get_future();
+}
+
+Status FileLogDisk::compare_file_with_path() const {
+  struct stat opened{};
+  struct stat named{};
+  if (fstat(file_.get(), &opened) != 0) return make_file_error("inspect", path_);
+  if (stat(path_.c_str(), &named) != 0) {
+    if (errno != ENOENT && errno != ENOTDIR) return make_file_error("inspect", path_);
+    return make_error(ErrorCode::kCorrupt, "{} has been deleted", path_);
+  }
+  if (named.st_dev != opened.st_dev || named.st_ino != opened.st_ino) {
+    return make_error(ErrorCode::kCorrupt, "{} has been replaced", path_);
+  }
+  if (std::cmp_less(opened.st_size, min_file_bytes_))
+    return make_error(ErrorCode::kCorrupt, "{} has been truncated", path_);
+  return {};
 }
 
 Future<Result<std::string>> FileLogDisk::read_blocks(Extent extent) {

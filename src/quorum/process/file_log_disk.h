@@ -20,6 +20,9 @@ class FileLogDisk final : public LogDisk {
   // The other methods are then called on `loop`, which does not run during this call and the destructor.
   void attach_loop(EventLoop& loop);
 
+  // Fails if a restart would not find what has been written, because the file was deleted, replaced or truncated.
+  Future<Status> check_file();
+
   [[nodiscard]] uint64_t get_initial_bytes() const override { return initial_bytes_; }
   Future<Status> write_blocks(uint64_t offset, std::string bytes) override;
   Future<Status> zero_blocks(Extent extent) override;
@@ -34,12 +37,14 @@ class FileLogDisk final : public LogDisk {
   // Writes `bytes`, and zeros up to the end of `extent`.
   [[nodiscard]] Status write_and_sync(const FileDescriptor& file, Extent extent, std::string_view bytes) const;
   [[nodiscard]] Result<std::string> read_extent(Extent extent) const;
+  [[nodiscard]] Status compare_file_with_path() const;
 
   const FileDescriptor file_;
   // The kernel reports a failed write-back once per open file, so the two threads must not share one.
   const FileDescriptor frame_file_;
   const std::string path_;
   const uint64_t initial_bytes_;
+  uint64_t min_file_bytes_ = initial_bytes_;  // Used on `background_loop_`.
   EventLoop frame_loop_;
   EventLoop background_loop_;
   std::unique_ptr<AsynchronousWriter> asynchronous_writer_;  // May be null.

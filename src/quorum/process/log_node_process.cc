@@ -13,6 +13,7 @@ constexpr size_t kMaxConnectionCount = 4096;
 constexpr Duration kHandshakeTimeout = 10s;
 // The kernel runs each asynchronous sync on the submitting CPU, which must not count as contention.
 constexpr int kToleratedDelayPercent = 30;
+constexpr Duration kFileCheckInterval = 100ms;
 
 }  // namespace
 
@@ -46,7 +47,14 @@ Task<> LogNodeProcess::run_member(FileDescriptor listener) {
                         rejected_connection_count_, failed_handshake_count_,
                         [this] { return connection_count_.load(); }, add_connection, &anonymous_connections_});
   spdlog::info("serving disk {:016x}", member_.describe_member().disk_id);
-  fatal_error_.set_value(co_await member_.get_file().get_failure());
+  Future<Error> failure = member_.get_file().get_failure();
+  for (Future<Status> check = disk_->check_file();;) {
+    co_await failure.wait_until_ready(get_current_time() + kFileCheckInterval);
+    if (failure.is_ready()) co_return fatal_error_.set_value(failure.take_value());
+    if (!check.is_ready()) continue;
+    if (const Status status = check.take_value(); !status) co_return fatal_error_.set_value(status.error());
+    check = disk_->check_file();
+  }
 }
 
 Task<> LogNodeProcess::serve_socket(Socket socket) {
