@@ -320,10 +320,13 @@ class HistoryChecker {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_expected_time_to_live(const Request::RowName& row, Position position, int64_t ms) const {
+  // Outside a snapshot, it counts from a clock that is not before the log time.
+  [[nodiscard]] bool is_expected_time_to_live(const Request::RowName& row, Position position, int64_t ms,
+                                              bool is_in_snapshot) const {
     const auto* stored = model_.find_row(model_.find_table(row.table, position).value(), row.key, position, position);
     if (stored == nullptr || stored->deadline_ms == kNoDeadlineMs) return ms == (stored != nullptr ? -1 : -2);
-    return ms + model_.get_log_time_ms(position) == stored->deadline_ms;
+    const auto max_ms = static_cast<int64_t>(stored->deadline_ms - model_.get_log_time_ms(position));
+    return is_in_snapshot ? ms == max_ms : ms >= 0 && ms <= max_ms;
   }
 
   void check_read(const Event& event) {
@@ -355,7 +358,8 @@ class HistoryChecker {
     if (fields.size() != 3) return require_condition(event, false, "read-result");
     require_condition(event,
                       request.is_time_to_live
-                          ? is_expected_time_to_live(request.rows.front(), *position, fields[2].integer)
+                          ? is_expected_time_to_live(request.rows.front(), *position, fields[2].integer,
+                                                     session.pinned_position.has_value())
                           : is_expected_result(request, fields[2], *expected),
                       "read-result");
     const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);

@@ -30,13 +30,13 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
                [this] { sequencer_.reply_to_committed_writes(); }}),
-      verifier_(replica.errors, *appender_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
                  {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
       expirer_(replica, sequencer_, writer_,
                [this] { return !is_suspended_ && !is_store_full() && !is_log_tail_full(); }),
+      verifier_(replica.errors, *appender_, writer_, expirer_),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine, workers},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
@@ -52,10 +52,10 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
   tasks_.spawn(expire_leases(replica_, sequencer_));
   tasks_.spawn(publish_ending_leases(replica_, term_, sequencer_, feedback_->ending_leases));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
-    verifier_.answer_probe(probe, [this](const ProbeReply& reply) {
-      const Freshness freshness = get_freshness(reply);
-      replica_.freshness.record_confirmation(freshness.servable.time);
-      replica_.engine.certify_freshness(freshness);
+    const uint64_t deadline_ms = replica_.engine.get_expiry_clock().take_requested_deadline_ms();
+    verifier_.answer_probe({probe.send_time, probe.is_urgent, deadline_ms}, [this](const ProbeReply& reply) {
+      replica_.freshness.record_confirmation(from_probe_time(reply.send_time));
+      certify_freshness(replica_, reply);
     });
   }));
 }

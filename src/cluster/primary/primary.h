@@ -62,12 +62,12 @@ class Primary {
   uint64_t final_batch_count_ = UINT64_MAX;  // Until it is known.
   std::unique_ptr<LogAppender> appender_;
   LogWriter writer_;
-  TermVerifier verifier_;
   std::shared_ptr<CheckpointFeedback> feedback_;
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
   bool is_suspended_ = false;
   RowExpirer expirer_;
+  TermVerifier verifier_;
   std::unique_ptr<Checkpointer> checkpointer_;
   TaskGroup tasks_;
 };

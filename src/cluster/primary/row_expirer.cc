@@ -40,11 +40,28 @@ RowExpirer::RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWr
       can_append_(std::move(can_append)),
       reader_(replica.reclaimer) {
   tasks_.spawn(watch_deadlines());
+  tasks_.spawn(serve_expiry_requests());
 }
 
 RowExpirer::~RowExpirer() {
   ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
   statistics.table_count = statistics.sweep_lag_ms = statistics.clock_skew_ms = 0;
+}
+
+void RowExpirer::request_expiry(uint64_t deadline_ms) {
+  if (has_expired(deadline_ms, sequencer_.get_logged_time_ms())) return;
+  requested_deadline_ms_ = std::min(requested_deadline_ms_.value_or(kNoDeadlineMs), deadline_ms);
+  expiry_requested_.notify_all();
+}
+
+// A read repeats a request that has no effect.
+Task<> RowExpirer::serve_expiry_requests() {
+  while (true) {
+    while (!requested_deadline_ms_) co_await expiry_requested_.wait();
+    const uint64_t deadline_ms = *std::exchange(requested_deadline_ms_, std::nullopt);
+    if (can_append_() && deadlines_.has_deadlines() && has_expired(deadline_ms, sequencer_.update_time()))
+      sequencer_.advance_log_time();
+  }
 }
 
 void RowExpirer::submit_purge_request(const PurgeRequest& request, Promise<PurgeReply> reply) {

@@ -22,6 +22,11 @@ class RowExpirer {
   RowExpirer(const RowExpirer&) = delete;
   RowExpirer& operator=(const RowExpirer&) = delete;
 
+  // The log time that a write would get now.
+  uint64_t read_clock_ms() { return sequencer_.update_time(); }
+  // Advances the log time before the next check, if `deadline_ms` has passed, because a read waits for that.
+  void request_expiry(uint64_t deadline_ms);
+
   // For PurgeStep::kExpire.
   void submit_purge_request(const PurgeRequest& request, Promise<PurgeReply> reply);
 
@@ -34,6 +39,7 @@ class RowExpirer {
 
   Task<> reply_after_commit(std::vector<bool> is_finished, Promise<PurgeReply> reply);
   Task<> watch_deadlines();
+  Task<> serve_expiry_requests();
   Task<> run_sweeps();
   // Returns true if the sweep has ended.
   Task<bool> run_turn(Sweep& sweep);
@@ -52,6 +58,8 @@ class RowExpirer {
   uint64_t purge_checkpoint_id_ = 0;  // The highest that a purge has named.
   uint64_t purge_log_time_ms_ = 0;    // At least that of this checkpoint.
   TimePoint purge_request_time_ = kDistantPast;
+  std::optional<uint64_t> requested_deadline_ms_;  // The earliest that is after the logged time.
+  Signal expiry_requested_;
   TaskGroup workers_;
   TaskGroup tasks_;
 };

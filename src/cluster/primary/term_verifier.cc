@@ -15,8 +15,8 @@ constexpr size_t kMaxWaitingProbeCount = 4096;
 
 }  // namespace
 
-TermVerifier::TermVerifier(ErrorReporter& errors, LogAppender& appender, const LogWriter& writer)
-    : errors_(errors), appender_(appender), writer_(writer) {
+TermVerifier::TermVerifier(ErrorReporter& errors, LogAppender& appender, const LogWriter& writer, RowExpirer& expirer)
+    : errors_(errors), appender_(appender), writer_(writer), expirer_(expirer) {
   tasks_.spawn(start_confirmations());
 }
 
@@ -24,6 +24,7 @@ void TermVerifier::answer_probe(const Probe& probe, ReplyCallback send_reply) {
   if (waiting_.size() == kMaxWaitingProbeCount) waiting_.clear();  // Newer probes prove more.
   waiting_.push_back({get_positions(probe.send_time), std::move(send_reply)});
   has_urgent_probe_ |= probe.is_urgent;
+  if (probe.overdue_deadline_ms != 0) expirer_.request_expiry(probe.overdue_deadline_ms);
   probe_arrived_.notify_all();
 }
 
@@ -31,12 +32,13 @@ std::optional<PositionReply> TermVerifier::report_positions(const PositionReques
   const std::optional<uint64_t> nonce = appender_.find_generation_nonce();
   if (!nonce) return std::nullopt;
   const ProbeReply positions = get_positions(request.send_time);
-  return PositionReply{request.send_time, positions.committed_position, positions.sent_position, *nonce};
+  return PositionReply{request.send_time, positions.committed_position, positions.sent_position, *nonce,
+                       positions.clock_ms};
 }
 
 ProbeReply TermVerifier::get_positions(uint64_t send_time) const {
   return {send_time, writer_.get_committed_position(),
-          appender_.find_visible_position().value_or(writer_.get_sent_position())};
+          appender_.find_visible_position().value_or(writer_.get_sent_position()), expirer_.read_clock_ms()};
 }
 
 Task<> TermVerifier::start_confirmations() {

@@ -78,7 +78,7 @@ Task<> Follower::fall_back_to_store() {
       Freshness freshness = log_end.get_freshness();
       // The end of a standby's log bounds what its nodes have served, but not what the source has acknowledged.
       if (follows_standby) freshness.acknowledged = {};
-      if (log_end.is_proof) replica_.engine.certify_freshness(freshness);
+      if (log_end.is_proof) certify_freshness(replica_, freshness);
     }
     replica_.errors.mark_started();
     // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.

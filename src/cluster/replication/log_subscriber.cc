@@ -98,12 +98,14 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
   stream.verification.spawn(verify_primary(stream));
   // Before the verification, probes only keep the stream open.
-  stream.prober.spawn(replica_.freshness.send_probes([&stream](const Probe& probe) {
+  stream.prober.spawn(replica_.freshness.send_probes([this, &stream](const Probe& probe) {
     if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
-    if (probe.is_urgent && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
+    const uint64_t deadline_ms = replica_.engine.get_expiry_clock().take_requested_deadline_ms();
+    if (probe.is_urgent && deadline_ms == 0 && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
       return stream.channel.send_message(encode_message(PositionRequest{probe.send_time}));
     }
-    stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
+    stream.channel.send_message(
+        encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified, deadline_ms}));
   }));
   while (!stream.is_foreign) {
     contact_.is_applying_segment = true;
@@ -220,7 +222,7 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   if (snapshot && snapshot->point.next_slot.term < stream.term && snapshot->point.position > reply.committed_position)
     return;
-  replica_.engine.certify_freshness(get_freshness(reply));
+  certify_freshness(replica_, reply);
 }
 
 void LogSubscriber::handle_message(Stream& stream, const PositionReply& reply) {

@@ -105,10 +105,13 @@ struct Heartbeat {
 
 struct Probe {
   static constexpr MessageType kType = MessageType::kProbe;
-  uint64_t send_time = 0;  // On the follower's clock. The primary only echoes it.
-  bool is_urgent = false;  // A read is waiting for the reply.
+  uint64_t send_time = 0;            // On the follower's clock. The primary only echoes it.
+  bool is_urgent = false;            // A read is waiting for the reply.
+  uint64_t overdue_deadline_ms = 0;  // Unless it is 0, a read is waiting for a later log time.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.send_time, self.is_urgent); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.send_time, self.is_urgent, self.overdue_deadline_ms);
+  }
 };
 
 // The primary's positions when the probe arrived. It is sent once the log has confirmed the term after that.
@@ -117,9 +120,10 @@ struct ProbeReply {
   uint64_t send_time = 0;
   Position committed_position = 0;
   Position sent_position = 0;  // Includes the segments in flight that a follower may read from the store at any time.
+  uint64_t clock_ms = 0;       // The log time that a write would have got. Version 0.5.0 sends none.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.send_time, self.committed_position, self.sent_position);
+    archive(self.send_time, self.committed_position, self.sent_position, self.clock_ms);
   }
 };
 
@@ -139,9 +143,10 @@ struct PositionReply {
   Position committed_position = 0;
   Position sent_position = 0;
   uint64_t generation_nonce = 0;
+  uint64_t clock_ms = 0;  // As in ProbeReply.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.send_time, self.committed_position, self.sent_position, self.generation_nonce);
+    archive(self.send_time, self.committed_position, self.sent_position, self.generation_nonce, self.clock_ms);
   }
 };
 

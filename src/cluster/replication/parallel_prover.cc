@@ -48,7 +48,9 @@ void ParallelProver::combine_replies() {
   if (time <= proof_time_) return;
   proof_time_ = time;
   record_rare_branch("freshness proven by the primary and the members in parallel");
-  on_proof_({to_probe_time(time), reply_->committed_position, reply_->sent_position});
+  const uint64_t age_ms = to_milliseconds(from_probe_time(reply_->send_time) - time);
+  on_proof_({to_probe_time(time), reply_->committed_position, reply_->sent_position,
+             reply_->clock_ms - std::min(reply_->clock_ms, age_ms)});
 }
 
 void ParallelProver::fall_back_to_primary() {

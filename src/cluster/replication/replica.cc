@@ -5,6 +5,20 @@
 
 namespace fstore {
 
+void certify_freshness(const Replica& replica, const Freshness& freshness) {
+  const TimePoint now = get_current_time();
+  const std::optional<TimeRange> store_time = replica.store.get_dates().find_range(now);
+  replica.engine.get_expiry_clock().record_reading(
+      now, std::min<uint64_t>(get_wall_time_ms(), store_time ? store_time->max_ms : UINT64_MAX));
+  replica.engine.certify_freshness(freshness);
+}
+
+void certify_freshness(const Replica& replica, const ProbeReply& reply) {
+  if (reply.clock_ms == 0) return certify_freshness(replica, get_freshness(reply));
+  replica.engine.get_expiry_clock().record_reading(from_probe_time(reply.send_time), reply.clock_ms);
+  replica.engine.certify_freshness(get_freshness(reply));
+}
+
 Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names) {
   while (!replica.engine.stage_segment_slice(segment, names, replica.slices.cost)) {
     record_rare_branch("segment applied in slices");

@@ -29,6 +29,11 @@ struct Replica {
   SliceOptions slices;
 };
 
+// Engine::certify_freshness(), for a proof that no primary has taken part in. Deadlines are then compared with the
+// earlier of the node's clock and the store's, as a primary would.
+void certify_freshness(const Replica& replica, const Freshness& freshness);
+// The same for a primary's reply to a probe of this node.
+void certify_freshness(const Replica& replica, const ProbeReply& reply);
 // Repeats Engine::stage_segment_slice() until it is complete, and lets the executor run other work in between.
 Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names = nullptr);
 // Engine::apply_segment(), which also adds the segment to the recent ones and to the change feed.

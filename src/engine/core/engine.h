@@ -7,6 +7,7 @@
 
 #include "engine/core/adoption_plan.h"
 #include "engine/core/adoption_statistics.h"
+#include "engine/core/expiry_clock.h"
 #include "engine/core/expiry_statistics.h"
 #include "engine/core/key_sampler.h"
 #include "engine/core/segment_application.h"
@@ -70,6 +71,8 @@ class Engine {
   // Called before a snapshot passes the positions that they skip. The list only grows, so a shorter one is ignored.
   void set_origins(const std::vector<CopyOrigin>& origins);
 
+  // It gets a reading before each certify_freshness().
+  ExpiryClock& get_expiry_clock() { return expiry_clock_; }
   ExpiryStatistics& get_expiry_statistics() { return expiry_statistics_; }
 
  private:
@@ -85,6 +88,7 @@ class Engine {
   Mutex origins_mutex_;
   std::list<std::vector<CopyOrigin>> origin_versions_{1};  // Guarded by origins_mutex_. Readers may use any of them.
   std::atomic<const std::vector<CopyOrigin>*> origins_ = &origin_versions_.back();
+  ExpiryClock expiry_clock_;
   KeySampler key_sampler_;
   Reclaimer& reclaimer_;
   const Executor& clock_;

@@ -65,6 +65,7 @@ TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snap
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   const TableScan::Progress progress = scan_->run_slice(snapshot, trees, loader, budget_bytes, examine_key);
   if (!restart_key && (!is_searching_ || progress != TableScan::Progress::kFinished)) return progress;
+  if (!is_searching_) min_deadline_ms_ = get_min_deadline_ms();
   is_searching_ = !restart_key && std::exchange(has_skipped_keys_, false);
   start_scan(restart_key.value_or(""));
   return TableScan::Progress::kBudgetExhausted;

@@ -47,6 +47,10 @@ class CursorScan {
                                 PageLoader& loader, size_t budget_bytes, KeyVisitor visit);
   void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
   [[nodiscard]] size_t get_progress_counter() const { return visited_count_ + scan_->get_skipped_bytes(); }
+  // Of the rows that it has examined.
+  [[nodiscard]] uint64_t get_min_deadline_ms() const {
+    return std::min(min_deadline_ms_, scan_->get_min_deadline_ms());
+  }
   // After the last slice. It is 0 if no key is left.
   [[nodiscard]] uint64_t get_next_cursor() const { return next_cursor_; }
 
@@ -61,6 +65,7 @@ class CursorScan {
   size_t visited_count_ = 0;
   size_t read_ahead_bytes_ = 0;
   uint64_t next_cursor_ = 0;
+  uint64_t min_deadline_ms_ = kNoDeadlineMs;  // Without the rows of `scan_`.
   std::optional<TableScan> scan_;
 };
 

@@ -75,6 +75,7 @@ bool PendingRead::try_keep_result(const Snapshot& snapshot) {
   if (!outcome_) return false;
   if (outcome_->position != snapshot.point.position) {
     if (outcome_->kind != ReadOutcome::Kind::kServed || has_expired(outcome_->min_deadline_ms, snapshot.log_time_ms) ||
+        request_.row_result == ReadRequest::RowResult::kTimeToLive ||
         !is_result_unchanged(request_, result_point_, snapshot, service_.tables)) {
       return false;
     }

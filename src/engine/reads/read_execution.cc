@@ -37,7 +37,7 @@ const ValueLookup* find_result(const ReadRequest& request, const RowBatch& batch
 }  // namespace
 
 uint64_t ReadExecution::get_min_deadline_ms() const {
-  if (cursor_scan_ || request_->row_result == ReadRequest::RowResult::kTimeToLive) return snapshot_.log_time_ms;
+  if (cursor_scan_) return cursor_scan_->get_min_deadline_ms();
   return std::min(min_deadline_ms_, scan_ ? scan_->get_min_deadline_ms() : kNoDeadlineMs);
 }
 
@@ -153,7 +153,7 @@ ReadExecution::Progress ReadExecution::visit_value(const ValueLookup& lookup, El
   const std::string_view bytes = value.value_or("");
   min_deadline_ms_ = std::min(min_deadline_ms_, lookup.deadline_ms);
   if (request_->row_result != ReadRequest::RowResult::kValue) {
-    number_ += measure_row(request_->row_result, lookup, std::max(snapshot_.log_time_ms, request_->clock_ms));
+    number_ += measure_row(request_->row_result, lookup, snapshot_.log_time_ms);
     ++element_count_;
     return Progress::kFinished;
   }

@@ -59,8 +59,6 @@ struct ReadRequest {
   std::string_view pattern;
   uint64_t cursor = 0;
   ScanCursors* cursors = nullptr;
-  // RowResult::kTimeToLive counts from this Unix time if that is after the log time, which stands still without writes.
-  uint64_t clock_ms = 0;
   // kListTables lists only the names that start with one of these, which are sorted and disjoint.
   std::span<const std::string> visible_prefixes;
 
@@ -98,7 +96,7 @@ struct ReadOutcome {
   uint64_t checkpoint_id = 0;
   size_t element_count = 0;
   int64_t number = 0;                        // See RowResult. For ScanResult::kMatchingKeys, the next cursor.
-  uint64_t min_deadline_ms = kNoDeadlineMs;  // At a log time after this, the result may be different.
+  uint64_t min_deadline_ms = kNoDeadlineMs;  // Of the rows that the result depends on.
   std::string detail;                        // The missing table, or the reason for the refusal.
   std::string store_error;                   // Why a page could not be read.
 };

@@ -14,6 +14,8 @@ using Progress = ReadExecution::Progress;
 constexpr size_t kReplyHeaderBytes = 64;
 // A read that has waited longer than the default notices shorten_wait() within this time.
 constexpr Duration kWaitCheckInterval = 250ms;
+// A read with an overdue row asks the primary this often to advance the log time.
+constexpr Duration kExpiryRequestInterval = 20ms;
 
 // Adds its own lifetime to a duration.
 class WaitTimer {
@@ -42,6 +44,19 @@ ReadOutcome make_refusal(Refusal refusal, std::string reason, std::string store_
           .store_error = std::move(store_error)};
 }
 
+// The result must have no row that a write at the returned time would see as expired. The later that is, the rarer a
+// key expires between a client's read and its next write. But a scan takes long, so its time must not move on.
+std::optional<TimePoint> get_expiry_check_time(const ReadRequest& request, TimePoint now) {
+  const ReadOptions& options = request.options;
+  const TimePoint time = request.type == ReadRequest::Type::kScan ? request.arrival_time : now;
+  if (options.is_latest) return time;
+  return options.max_staleness ? std::optional(time - *options.max_staleness) : std::nullopt;
+}
+
+ReadOutcome make_overdue_refusal() {
+  return make_refusal(Refusal::kStale, "a row is past its deadline, but the log has not recorded its expiry");
+}
+
 bool is_result_too_large(const PendingRead& read) {
   return kReplyHeaderBytes + read.get_result_bytes() > kMaxReplyBytes;
 }
@@ -58,9 +73,17 @@ TimePoint ReadSession::get_proof_time() const {
   return snapshot != nullptr ? get_freshness(*snapshot).acknowledged.time : kDistantPast;
 }
 
-bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& snapshot) {
+bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& snapshot, uint64_t min_deadline_ms,
+                                   TimePoint now) {
   // The thread may have been paused since the first check, and only MAXSTALE can stop holding.
-  if (request.options.max_staleness && check_snapshot(request, &snapshot, service_.executor.get_time())) return false;
+  if (request.options.max_staleness) {
+    now = service_.executor.get_time();
+    if (check_snapshot(request, &snapshot, now)) return false;
+  }
+  if (min_deadline_ms != kNoDeadlineMs) {
+    const std::optional<TimePoint> check_time = get_expiry_check_time(request, now);
+    if (check_time && is_overdue(min_deadline_ms, *check_time)) return false;
+  }
   record_served_read(request, snapshot);
   return true;
 }
@@ -70,7 +93,7 @@ std::optional<ReadOutcome> ReadSession::try_complete_read(PendingRead& read, Mem
   if (read.is_prefetching() || !try_start_execution(read, now)) return std::nullopt;
   const Progress progress = read.advance(owner);
   if ((progress != Progress::kFinished && progress != Progress::kNoTable) || is_result_too_large(read) ||
-      !try_serve_result(read.get_request(), *read.get_snapshot())) {
+      !try_serve_result(read.get_request(), *read.get_snapshot(), read.get_outcome().min_deadline_ms, now)) {
     return std::nullopt;
   }
   return read.get_outcome();
@@ -99,10 +122,11 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     co_await read.finish_prefetch();
   }
   if (read.is_shed()) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
+  std::optional<OverdueResult> overdue;
   for (bool is_repeated = false;; is_repeated = true) {
     std::optional<ReadOutcome> failure;
-    if (!try_start_execution(read, service_.executor.get_time())) {
-      failure = co_await wait_for_snapshot(read, wait_start_time);
+    if (overdue || !try_start_execution(read, service_.executor.get_time())) {
+      failure = co_await wait_for_snapshot(read, wait_start_time, overdue);
       fetch_start_time = get_fetch_start_time(read);
     }
     if (!failure) failure = co_await finish_execution(read, owner, fetch_start_time);
@@ -119,6 +143,16 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
       if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
       co_return make_refusal(*refusal, describe_refusal(*refusal, request, &snapshot));
     }
+    const uint64_t min_deadline_ms = read.get_outcome().min_deadline_ms;
+    const std::optional<TimePoint> check_time = overdue ? overdue->check_time : get_expiry_check_time(request, now);
+    if (check_time && is_overdue(min_deadline_ms, *check_time)) {
+      record_rare_branch("read found an overdue row");
+      if (overdue && wait_start_time && now >= *wait_start_time + get_wait_timeout(request))
+        co_return make_overdue_refusal();
+      if (overdue && !wait_start_time) wait_start_time = now;
+      overdue = {snapshot.point.position, min_deadline_ms, *check_time};
+      continue;
+    }
     if (!wait_start_time)
       service_.counters.deferred_read_durations.record_duration(now - get_latency_start_time(request));
     record_served_read(request, snapshot);
@@ -132,16 +166,16 @@ bool ReadSession::needs_proof(const ReadRequest& request) const {
 }
 
 // Starts the execution on a snapshot that satisfies the read, unless a prefetch is still running. WAIT counts from
-// `start_time`, which the first wait sets.
-Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& read,
-                                                                std::optional<TimePoint>& start_time) {
+// `start_time`, which the first wait sets. The snapshot of an `overdue` result does not satisfy the read.
+Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time,
+                                                                std::optional<OverdueResult> overdue) {
   const ReadRequest& request = read.get_request();
   Signal& publication = service_.engine.get_publication_signal();
   Signal& freshness = service_.engine.get_freshness_signal();
   const WaitTimer timer(service_.executor, read.get_waits().freshness);
   const absl::Cleanup end_long_wait = [this] { is_wait_long_ = false; };
   if (!read.is_prefetching()) read.release_snapshot();
-  while (true) {
+  for (TimePoint expiry_request_time = kDistantPast;;) {
     const uint64_t publication_generation = publication.get_generation();
     const uint64_t freshness_generation = freshness.get_generation();
     bool is_stale = false;
@@ -150,13 +184,21 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
       const ReadSection section(service_.reader);
       const Snapshot* snapshot = select_snapshot();
       const TimePoint now = service_.executor.get_time();
-      const std::optional<Refusal> refusal = check_snapshot(request, snapshot, now);
+      std::optional<Refusal> refusal = check_snapshot(request, snapshot, now);
+      const bool needs_expiry = !refusal && overdue && snapshot->point.position == overdue->position &&
+                                is_overdue(overdue->min_deadline_ms, overdue->check_time);
+      if (needs_expiry) refusal = Refusal::kStale;
       if (!refusal) {
         if (!read.is_prefetching()) read.continue_execution(*snapshot);
         co_return std::nullopt;
       }
-      is_stale = *refusal == Refusal::kStale;
+      is_stale = *refusal == Refusal::kStale && !needs_expiry;
       if (is_stale) service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
+      if (needs_expiry && now >= expiry_request_time + kExpiryRequestInterval) {
+        expiry_request_time = now;
+        service_.engine.get_expiry_clock().request_expiry(overdue->min_deadline_ms);
+        service_.request_freshness(now);
+      }
       TimePoint deadline = now;
       if (is_refusal_transient(*refusal)) {
         FailedWait& failed_wait = failed_waits_[static_cast<size_t>(*refusal)];
@@ -164,8 +206,10 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
         deadline = std::min(*start_time + get_wait_timeout(request), snapshot_deadline_);
         if (now >= deadline) failed_wait = {*start_time, now};
       }
+      if (now >= deadline && needs_expiry) co_return make_overdue_refusal();
       if (now >= deadline) co_return make_refusal(*refusal, describe_refusal(*refusal, request, snapshot));
       wakeup_time = std::min(deadline, std::max(*start_time + kDefaultWaitTimeout, now + kWaitCheckInterval));
+      if (needs_expiry) wakeup_time = std::min(deadline, expiry_request_time + kExpiryRequestInterval);
       is_wait_long_ = now >= *start_time + kDefaultWaitTimeout;
     }
     if (is_wait_long_) on_long_wait_();
@@ -178,6 +222,10 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
 
 Duration ReadSession::get_wait_timeout(const ReadRequest& request) const {
   return limit_wait_timeout(request.options.wait_timeout);
+}
+
+bool ReadSession::is_overdue(uint64_t deadline_ms, TimePoint check_time) const {
+  return has_expired(deadline_ms, service_.engine.get_expiry_clock().get_time_ms(check_time));
 }
 
 // The timeout for pages counts from the read's arrival. It leaves out what the client has asked for: the waits for
@@ -235,6 +283,24 @@ void ReadSession::end_snapshot() {
   is_snapshot_over_budget_ = false;
 }
 
+void ReadSession::advance_position(Position position) {
+  if (position > last_position_ && !has_lost_position()) last_position_ = position;
+}
+
+bool ReadSession::has_lost_position() const {
+  const ReadSection section(service_.reader);
+  const Snapshot* snapshot = service_.engine.get_readable_snapshot();
+  return snapshot != nullptr && find_lost_position({}, *snapshot);
+}
+
+std::optional<Position> ReadSession::find_lost_position(const ReadOptions& options, const Snapshot& snapshot) const {
+  const PositionGaps& gaps = *snapshot.position_gaps;
+  if (gaps.find_gap(options.get_client_token()) != nullptr) return options.get_client_token();
+  if (last_position_ != snapshot.point.position && !ignores_lost_position_ && gaps.find_gap(last_position_) != nullptr)
+    return last_position_;
+  return std::nullopt;
+}
+
 // A bound of the newest snapshot also holds for an older one that has reached the bound's position.
 Freshness ReadSession::get_freshness(const Snapshot& snapshot) const {
   Freshness freshness = service_.engine.get_readable_snapshot()->freshness;
@@ -251,7 +317,7 @@ std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, c
   if (now >= snapshot_deadline_) return Refusal::kExpired;
   const ReadOptions& options = request.options;
   if (snapshot->point.position < std::max(last_position_, options.after.value_or(0))) return Refusal::kBehind;
-  if (snapshot->position_gaps->find_gap(options.get_client_token()) != nullptr) return Refusal::kDiverged;
+  if (find_lost_position(options, *snapshot)) return Refusal::kDiverged;
   if (!requires_first_read_barrier(request) && !options.is_latest && !options.max_staleness) return std::nullopt;
 
   const auto [acknowledged, servable] = get_freshness(*snapshot);
@@ -285,11 +351,11 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
   }
   const ReadOptions& options = request.options;
   if (refusal == Refusal::kDiverged) {
+    const Position position = *find_lost_position(options, *snapshot);
     return fmt::format(
         "this database lacks the write at position {}: it was copied, rolled back or taken over at position {}; start "
-        "a new "
-        "session",
-        options.get_client_token(), snapshot->position_gaps->find_gap(options.get_client_token())->start);
+        "a new session",
+        position, snapshot->position_gaps->find_gap(position)->start);
   }
   const std::string_view subject = is_in_snapshot() ? "the pinned snapshot" : "the node";
   if (refusal == Refusal::kBehind) {

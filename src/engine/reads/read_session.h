@@ -10,8 +10,8 @@ namespace fstore {
 // The reads of one client, one at a time, and the state that they depend on.
 //
 // Invariant: a read is served only if, at that moment and for the snapshot that produced its result, the session's last
-// position, the first-read barrier, AFTER, MAXSTALE and LATEST all hold. The caller emits the result without
-// suspending.
+// position, the first-read barrier, AFTER, MAXSTALE and LATEST all hold. The last two also exclude an *overdue* row:
+// one that has expired by the ExpiryClock, but not yet by the log time. The caller emits the result without suspending.
 class ReadSession {
  public:
   // `on_long_wait` is called periodically while is_wait_long().
@@ -29,7 +29,9 @@ class ReadSession {
   // True if the read lacks only a proof of freshness. It may miss that MAXSTALE has expired since it arrived.
   [[nodiscard]] bool needs_proof(const ReadRequest& request) const;
   // Counts the read as served by `snapshot`, from find_snapshot(), unless its result has become too old.
-  [[nodiscard]] bool try_serve_result(const ReadRequest& request, const Snapshot& snapshot);
+  // `min_deadline_ms` is as in ReadOutcome.
+  [[nodiscard]] bool try_serve_result(const ReadRequest& request, const Snapshot& snapshot, uint64_t min_deadline_ms,
+                                      TimePoint now);
   // Serves `read` if it needs no wait, no page fetch and at most one more slice.
   std::optional<ReadOutcome> try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now);
 
@@ -75,7 +77,11 @@ class ReadSession {
   }
   void end_snapshot();
   // For a position that a write reported.
-  void advance_position(Position position) { last_position_ = std::max(last_position_, position); }
+  void advance_position(Position position);
+  // True if the node's history no longer has the session's last position. All its reads are then refused.
+  [[nodiscard]] bool has_lost_position() const;
+  // For the session of a router, which serves many clients in turn and names the position of each with AFTER.
+  void ignore_lost_position() { ignores_lost_position_ = true; }
   // Takes over the guarantees of `previous`, which has no read and no snapshot.
   void continue_session(const ReadSession& previous) {
     last_position_ = previous.last_position_;
@@ -97,11 +103,20 @@ class ReadSession {
     }
   };
 
+  // A result that was not served, and what the next one must exclude.
+  struct OverdueResult {
+    Position position = 0;
+    uint64_t min_deadline_ms = kNoDeadlineMs;
+    TimePoint check_time;  // See get_expiry_check_time().
+  };
+
   [[nodiscard]] bool requires_first_read_barrier(const ReadRequest& request) const {
     return request.options.has_barrier || (!has_served_read_ && !request.options.after);
   }
   [[nodiscard]] Duration get_wait_timeout(const ReadRequest& request) const;
+  [[nodiscard]] bool is_overdue(uint64_t deadline_ms, TimePoint check_time) const;
   // These need an open ReadSection. `snapshot` may be null.
+  [[nodiscard]] std::optional<Position> find_lost_position(const ReadOptions& options, const Snapshot& snapshot) const;
   [[nodiscard]] Freshness get_freshness(const Snapshot& snapshot) const;
   [[nodiscard]] std::optional<Refusal> check_snapshot(const ReadRequest& request, const Snapshot* snapshot,
                                                       TimePoint now) const;
@@ -112,7 +127,8 @@ class ReadSession {
   bool try_start_execution(PendingRead& read, TimePoint now);
 
   // These two return the outcome of a read that has failed.
-  Task<std::optional<ReadOutcome>> wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time);
+  Task<std::optional<ReadOutcome>> wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time,
+                                                     std::optional<OverdueResult> overdue = std::nullopt);
   Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner, TimePoint start_time);
   [[nodiscard]] TimePoint get_fetch_start_time(const PendingRead& read) const;
   void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
@@ -123,6 +139,7 @@ class ReadSession {
   TimePoint snapshot_deadline_ = kNoDeadline;
   bool has_served_read_ = false;
   bool has_new_served_read_ = false;
+  bool ignores_lost_position_ = false;
   bool is_snapshot_over_budget_ = false;
   bool is_waiting_for_pages_ = false;
   bool is_wait_long_ = false;

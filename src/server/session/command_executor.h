@@ -44,7 +44,6 @@ class CommandExecutor {
   void resolve_table(Request& request) const {
     if (!request.is_string_command()) return;
     request.read.table = login_.get_permissions().get_string_tables()[request.call_database.value_or(client_.database)];
-    if (request.read.row_result == ReadRequest::RowResult::kTimeToLive) request.read.clock_ms = get_wall_time_ms();
     request.read.cursors = &worker_.context.scan_cursors;
   }
   // These two need an open ReadSection. `now` is a clock reading from the start of the turn. After a result other than

@@ -58,9 +58,9 @@ void write_result_header(const Request& request, size_t element_count, int64_t n
 bool SessionReader::try_read(const Request& request, FirstLookup& lookup, TimePoint now) {
   const Snapshot* snapshot = session_.find_snapshot(request.read, now);
   if (snapshot == nullptr) return false;
-  if (lookup.snapshot != snapshot) return try_execute(request, *snapshot, lookup);
+  if (lookup.snapshot != snapshot) return try_execute(request, *snapshot, lookup, now);
   if (lookup.row == nullptr || lookup.row->value.value_or("").size() > kMaxUnreservedResultBytes ||
-      !session_.try_serve_result(request.read, *snapshot)) {
+      !session_.try_serve_result(request.read, *snapshot, lookup.row->deadline_ms, now)) {
     return false;
   }
   ReplyWriter writer(replies_.get_tail(), protocol_);
@@ -69,7 +69,7 @@ bool SessionReader::try_read(const Request& request, FirstLookup& lookup, TimePo
   return true;
 }
 
-bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup) {
+bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup, TimePoint now) {
   std::string& output = replies_.get_tail();
   ReplyWriter writer(output, protocol_);
   const size_t reply_offset = output.size();
@@ -83,7 +83,7 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
                                                 [](size_t) { return kMaxUnreservedResultBytes; });
   work_bytes_ += execution.get_slice_bytes();
   const bool is_served = (progress == Progress::kFinished || progress == Progress::kNoTable) &&
-                         session_.try_serve_result(request.read, snapshot);
+                         session_.try_serve_result(request.read, snapshot, execution.get_min_deadline_ms(), now);
   const bool can_continue = progress == Progress::kMissingPages || progress == Progress::kBudgetExhausted;
   if (can_continue) slice.encoded_elements.assign(output, result_offset);
   if (!is_served || progress == Progress::kNoTable) output.resize(reply_offset);
@@ -93,10 +93,19 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
     writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
   } else {
     std::string header;
-    write_result_header(request, execution.get_element_count(), execution.get_number(), {header, protocol_});
+    const int64_t number = get_reply_number(request.read, execution.get_number(), execution.get_min_deadline_ms());
+    write_result_header(request, execution.get_element_count(), number, {header, protocol_});
     output.insert(result_offset, header);
   }
   return is_served;
+}
+
+// The log time stands still without writes, so a time to live counts from the clock, except in a snapshot.
+int64_t SessionReader::get_reply_number(const ReadRequest& request, int64_t number, uint64_t deadline_ms) const {
+  if (request.row_result != ReadRequest::RowResult::kTimeToLive || number < 0 || session_.is_in_snapshot())
+    return number;
+  const uint64_t time_ms = worker_.reads.engine.get_expiry_clock().get_time_ms(worker_.executor.get_time());
+  return std::min(number, static_cast<int64_t>(deadline_ms - std::min(deadline_ms, time_ms)));
 }
 
 bool SessionReader::try_read(const Request& request, DeferredRequest::Read& read, MemoryOwner owner, TimePoint now) {
@@ -150,7 +159,8 @@ void SessionReader::append_reply(const Request& request, const ReadOutcome& outc
   if (outcome.kind == Kind::kNoTable)
     return writer.write_error(format_missing_table_error(outcome.position, outcome.detail));
   write_reply_prefix(request, outcome.position, outcome.checkpoint_id, protocol_, replies_.get_tail());
-  write_result_header(request, outcome.element_count, outcome.number, writer);
+  write_result_header(request, outcome.element_count,
+                      get_reply_number(request.read, outcome.number, outcome.min_deadline_ms), writer);
   replies_.append_buffer(read.elements.get_buffer());
   read.pending.transfer_memory(replies_.get_memory());
   replies_.release_unused_memory();

@@ -48,7 +48,9 @@ class SessionReader {
   void refuse_unstarted_read(const Request& request);
 
  private:
-  bool try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup);
+  bool try_execute(const Request& request, const Snapshot& snapshot, FirstLookup& lookup, TimePoint now);
+  // Converts ReadOutcome::number into that of the reply. `deadline_ms` is ReadOutcome::min_deadline_ms.
+  [[nodiscard]] int64_t get_reply_number(const ReadRequest& request, int64_t number, uint64_t deadline_ms) const;
   void append_reply(const Request& request, const ReadOutcome& outcome, DeferredRequest::Read& read);
   void shed_read(const ReadRequest& request);
 

@@ -1,0 +1,28 @@
+# Fresh reads returned expired rows
+
+**Found by** an independent tester (a model) of expiry and the string commands.
+
+**Symptom.** `GET`, `LATEST` and `MAXSTALE` returned a login token 8 s after its deadline: on a follower without a primary, on a primary that had just started,
+and on a full store. With all nodes healthy, a key also stayed visible to reads for up to 500 ms after writes saw it as expired. Django's `incr()`, which is `EXISTS`
+and then `INCR`, thus created a counter without a deadline. `ROW.TTL` stood still on an idle database.
+
+**Cause.** Writes compare deadlines with the primary's clock, and reads with the log time of their position. A proof of freshness showed only that no write
+was missing, and an expiry that nobody had logged was not missing.
+
+| Option | Verdict |
+| --- | --- |
+| Hide the row by the reader's clock | The read is no longer the state at its position, and a fast clock hides live rows. Rejected. |
+| Log the time with every proof while a deadline may be due | During a long sweep each `LATEST` would cost a commit, and on a full store all would fail. Rejected. |
+| Wait by the reader's own clock | A follower whose clock is ahead would refuse live rows. Kept only for proofs without a primary. |
+| **A proof carries the primary's clock, and only a read that finds an overdue row waits** | Chosen |
+
+**Fix.** `ExpiryClock` keeps the offset of the primary's clock from the node's monotonic clock. A proof from the store alone, or from a primary of 0.5.0, uses the earlier of the node's and
+the store's clocks. A read with `LATEST` or `MAXSTALE`, which includes every string read, compares the earliest deadline of its rows with that clock. If it has passed, the next probe asks the primary
+to log its time, and the read runs again at the next position. After `WAIT` it gets `STALE`. `ROW.TTL` and `TTL` count from the same clock.
+
+**Cost.** Three replication messages have one more field. The first such read after a deadline waits for a commit, and a scan then runs twice. While the log cannot commit,
+these reads are refused for the expired rows. A get of a row without a deadline has one more comparison.
+
+**Limits.** A key can still expire between a client's `EXISTS` and its `INCR`, as in Redis. `SNAPSHOT.BEGIN LATEST` reads no row, so its snapshot has those that the log had not expired.
+
+**Test.** `tests/faults/test_overdue_rows.py`. The simulation's check of `ROW.TTL` is now exact only inside snapshots.

@@ -1,0 +1,107 @@
+"""A read that proves its freshness returns no row that a write at that moment would see as expired."""
+
+import time
+
+import pytest
+
+from harness.client import ErrorReply, get_error_code
+from harness.router import start_router
+from harness.waiting import wait_until
+
+TIME_TO_LIVE_MS = 1500
+FRESH_READS = [
+    ["ROW.GET", "redis:0", "token", "LATEST"],
+    ["ROW.GET", "redis:0", "token", "MAXSTALE", 500],
+    ["ROW.MGET", 1, "redis:0", "token", "LATEST"],
+    ["ROW.SCAN", "redis:0", "FROM", "token", "LATEST"],
+    ["ROW.COUNT", "redis:0", "FROM", "token", "LATEST"],
+    ["GET", "token"],
+    ["KEYS", "t*"],
+]
+RESULTS_WITHOUT_TOKEN = [None, None, [None], [], 0, None, []]
+
+
+def write_token(client):
+    """Returns a monotonic time at which the deadline has passed by more than the MAXSTALE of FRESH_READS."""
+    replies = client.call_transaction(
+        ["SET", "token", "anna", "PX", TIME_TO_LIVE_MS], ["ROW.PUT", "redis:0", "kept", "value"]
+    )
+    overdue_time = time.monotonic() + TIME_TO_LIVE_MS / 1000 + 0.6
+    client.write("LOG.WAIT", replies[1], "WAIT", 30_000)
+    return overdue_time
+
+
+def sleep_until(monotonic_time):
+    time.sleep(max(0, monotonic_time - time.monotonic()))
+
+
+def assert_token_is_not_served(client):
+    for read, reply, expected in zip(
+        FRESH_READS, client.call_pipelined(FRESH_READS), RESULTS_WITHOUT_TOKEN, strict=True
+    ):
+        if isinstance(reply, ErrorReply):
+            assert reply.code in ("STALE", "LOADING"), (read, reply)
+        else:
+            assert (reply[2] if read[0].startswith("ROW.") else reply) == expected, read
+
+
+def test_follower_without_primary_refuses_only_the_overdue_row(cluster):
+    cluster.uses_log_nodes = False
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    overdue_time = write_token(primary.connect())
+    primary.kill()
+    sleep_until(overdue_time)
+    client = follower.connect()
+    assert_token_is_not_served(client)
+    assert client.read("ROW.GET", "redis:0", "kept", "LATEST", "WAIT", 30_000).result == b"value"
+
+    primary.restart()
+    assert client.read("ROW.GET", "redis:0", "token", "LATEST", "WAIT", 30_000).result is None
+
+
+def test_restarted_primary_does_not_serve_overdue_row(cluster):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary()
+    overdue_time = write_token(primary.connect())
+    assert primary.stop() == 0
+    sleep_until(overdue_time)
+    primary.restart()
+    primary.wait_until_serving()
+    assert_token_is_not_served(primary.connect())
+
+
+@pytest.mark.page_store
+def test_primary_on_full_store_does_not_serve_overdue_row(cluster):
+    cluster.uses_log_nodes = True
+    client = cluster.start_primary().connect()
+    overdue_time = write_token(client)
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+    wait_until(lambda: get_error_code(client.call("SET", "other", 1)) == "UNAVAILABLE", "writes are refused")
+    sleep_until(overdue_time)
+    assert_token_is_not_served(client)
+
+
+@pytest.mark.parametrize("uses_log_nodes", [False, True])
+def test_key_is_absent_for_reads_as_soon_as_for_writes(cluster, uses_log_nodes):
+    """Django's cache.incr() is EXISTS and then INCR, which would create a counter without a deadline."""
+    cluster.uses_log_nodes = uses_log_nodes
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    writer = primary.connect()
+    for reader in 3 * [primary.connect(), follower.connect(), start_router(cluster).connect()]:
+        assert writer.call("SET", "hits", 5, "PX", 50) == "OK"
+        time.sleep(0.055)
+        assert reader.call("EXISTS", "hits") == 0
+
+
+def test_time_to_live_counts_down_without_writes_except_in_a_snapshot(cluster):
+    duration_ms = 3_600_000
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    assert primary.connect().call("SET", "cart", "tea", "PX", duration_ms) == "OK"
+    time.sleep(0.3)
+    for client in (primary.connect(), follower.connect()):
+        assert duration_ms / 2 < client.read_latest("ROW.TTL", "redis:0", "cart") <= duration_ms - 290
+        assert duration_ms / 2 < client.call("PTTL", "cart") <= duration_ms - 290
+        client.read("SNAPSHOT.BEGIN")
+        first_reply = client.read("ROW.TTL", "redis:0", "cart")
+        time.sleep(0.01)
+        assert client.read("ROW.TTL", "redis:0", "cart") == first_reply
