@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.client import get_error_code
+from harness.client import encode_command, get_error_code
 from harness.process import run_program
 from harness.router import spawn_router, start_router
 from harness.security import format_user_line, wait_for_log
@@ -219,3 +219,21 @@ def test_redis_tools(server):
     match = re.fullmatch(r"\d+ +[\d.]+[BKMG] +[1-9]\d* +0 +(\d+) \(\+0\) +[1-9]\d* *\n", lines[2])
     assert match, lines
     assert int(match[1]) >= 2000
+
+
+def test_next_command_uses_the_new_string_table(secure):
+    secure.set_rights("shop1", "write=shop1:* strings=shop1:old")
+    primary = secure.start_primary()
+    writer, reader, waiting_reader = (secure.connect(primary.port, "shop1") for _ in range(3))
+    assert writer.call("SET", "session", "ended") == "OK"
+    position = writer.write("TABLE.CREATE", "shop1:orders")
+    waiting_read = ["ROW.GET", "shop1:orders", "key", "AFTER", position + 1, "WAIT", 60_000]
+    waiting_reader.socket.sendall(encode_command(waiting_read) + encode_command(["GET", "session"]))
+
+    secure.set_rights("shop1", "write=shop1:* strings=shop1:new")
+    wait_for_log(primary, "reloaded the users")
+    assert reader.call("GET", "session") is None
+    assert writer.call("SET", "cart", "kettle") == "OK"
+    assert writer.call("GET", "cart") == b"kettle"
+    waiting_reader.receive()
+    assert waiting_reader.receive() is None

@@ -116,8 +116,9 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
   }
   Reception reception{.turn = admission_.start_turn(now), .input_bytes = requests_.get_byte_count()};
   reception.must_wait = !can_run_now(reception.turn);
-  if (batch != nullptr && !reception.must_wait && get_login().is_authenticated() && !is_at_capacity() &&
-      !executor_.get_reader().get_session().is_in_snapshot()) {
+  if (batch == nullptr || reception.must_wait) return reception;
+  refresh_login();
+  if (get_login().is_authenticated() && !is_at_capacity() && !executor_.get_reader().get_session().is_in_snapshot()) {
     reception.batch = batch;
     reception.begin_index = batch->get_request_count();
     parse_requests(*batch, reception.turn);
@@ -201,16 +202,21 @@ CpuFlow Session::select_flow(Turn& turn) {
                                                   requests_.get_byte_count(), turn));
 }
 
+void Session::refresh_login() {
+  if (get_login().is_authenticated()) anonymous_offset_ = requests_.get_input().get_stream_offset();
+  executor_.refresh_login();
+}
+
 Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
   const ReadSection section(worker_.reads.reader);
   yield_memory();
   replies_.borrow_spare_buffer();
   get_client_entry().record_activity(turn.start_time);
-  if (get_login().is_authenticated()) anonymous_offset_ = requests_.get_input().get_stream_offset();
-  executor_.refresh_login();
   Blocker blocker = Blocker::kNone;
   if (reception != nullptr && reception->batch != nullptr) {
     blocker = execute_batch(*reception->batch, reception->begin_index, reception->end_index, turn);
+  } else {
+    refresh_login();
   }
   if (blocker == Blocker::kNone) blocker = execute_requests(turn);
   if (blocker == Blocker::kRequest && wait_ == Wait::kRead) prefetch_reads(turn);
@@ -306,6 +312,10 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
 
 Session::Blocker Session::execute_deferred_request(Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
+  // The user's entry may have changed since the request was parsed.
+  const std::string_view parsed_table = deferred.request.read.table;
+  executor_.resolve_table(deferred.request);
+  if (deferred.request.is_string_command() && deferred.request.read.table != parsed_table) deferred.read.reset();
   if (!deferred.read) admission_.admit_read(deferred.request, get_login().get_permissions(), turn);
   if (!admission_.check_byte_limit(deferred.request, turn)) deferred.read.reset();
   FirstLookup lookup;

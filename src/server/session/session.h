@@ -83,7 +83,10 @@ class Session {
   // Passes the session to another client of a router. Fails unless it has no request, transaction or snapshot.
   [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
   // Precedes the first input.
-  void allow_router_options() { requests_.allow_router_options(); }
+  void allow_router_options() {
+    requests_.allow_router_options();
+    executor_.get_reader().get_session().ignore_lost_position();
+  }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
   ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 
@@ -112,6 +115,8 @@ class Session {
   // False if the turn has to wait in the queue of the TurnScheduler.
   bool can_run_now(Turn& turn);
   CpuFlow select_flow(Turn& turn);
+  // Precedes the parsing of a turn's requests, since the tables of string commands depend on the user.
+  void refresh_login();
   Blocker run_turn(Turn turn, const Reception* reception = nullptr);
   Blocker execute_requests(Turn& turn);
   // Adds the rows of the admitted gets to the lookup of `batch`.
