@@ -63,7 +63,7 @@ def test_session_on_two_connections_does_not_go_backward(cluster, uses_after):
     [
         (False, ["MAXSTALE", 2000]),
         (True, ["LATEST"]),
-        pytest.param(True, ["MAXSTALE", 2000], marks=pytest.mark.xfail(reason="the clock omits it", strict=False)),
+        (True, ["MAXSTALE", 2000]),
     ],
 )
 def test_follower_refuses_a_stale_read_after_a_pause(cluster, tmp_path, is_hidden, options):

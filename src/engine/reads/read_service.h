@@ -7,6 +7,7 @@
 #include "admission/turn_scheduler.h"
 #include "engine/core/engine.h"
 #include "engine/core/table_cache.h"
+#include "engine/reads/pause_detector.h"
 #include "engine/reads/snapshot_budget.h"
 #include "runtime/metrics/counter.h"
 #include "runtime/metrics/duration_histogram.h"
@@ -60,6 +61,7 @@ class ReadService : public ReadEnvironment {
   Reclaimer::Reader reader{reclaimer};
   LoadShedder shedder{executor.get_time()};
   TurnScheduler turns{executor};
+  PauseDetector pauses{executor};
 
  private:
   SharedSnapshotPin recent_pin_;

@@ -77,7 +77,7 @@ bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& s
                                    TimePoint now) {
   // The thread may have been paused since the first check, and only MAXSTALE can stop holding.
   if (request.options.max_staleness) {
-    now = service_.executor.get_time();
+    now = service_.pauses.read_time(now);
     if (check_snapshot(request, &snapshot, now)) return false;
   }
   if (min_deadline_ms != kNoDeadlineMs) {
@@ -134,7 +134,8 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
 
     const ReadSection section(service_.reader);
     const Snapshot& snapshot = *read.get_snapshot();
-    const TimePoint now = service_.executor.get_time();
+    TimePoint now = service_.executor.get_time();
+    if (request.options.max_staleness) now = service_.pauses.read_time(now);
     if (const std::optional<Refusal> refusal = check_snapshot(request, &snapshot, now)) {
       record_rare_branch("read failed its final check");
       if (!wait_start_time) wait_start_time = now;
@@ -323,7 +324,8 @@ std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, c
   const auto [acknowledged, servable] = get_freshness(*snapshot);
   if ((requires_first_read_barrier(request) && servable.time < request.arrival_time) ||
       (options.is_latest && acknowledged.time < request.arrival_time) ||
-      (options.max_staleness && acknowledged.time < now - *options.max_staleness)) {
+      (options.max_staleness &&
+       acknowledged.time < std::max(now - *options.max_staleness, service_.pauses.get_pause_end_time()))) {
     return Refusal::kStale;
   }
   return std::nullopt;
@@ -367,6 +369,8 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
     return "the node cannot prove that it has every position served before this connection; retry, or pass AFTER";
   }
   if (acknowledged.time == kDistantPast) return "the node follows a standby, and cannot prove LATEST or MAXSTALE";
+  if (!options.is_latest && acknowledged.time < service_.pauses.get_pause_end_time())
+    return "the wall clock has jumped since the node was last proven current, so it cannot prove MAXSTALE";
   return fmt::format("{} was last proven current {} ms ago, which does not satisfy {}", subject,
                      to_milliseconds(service_.executor.get_time() - acknowledged.time),
                      options.is_latest && acknowledged.time < request.arrival_time ? "LATEST" : "MAXSTALE");
