@@ -42,7 +42,8 @@ size_t MemoryAccount::get_used_bytes() const {
 
 bool MemoryAccount::is_under_pressure() const {
   const MutexLock lock(mutex_);
-  return request_queue_->is_exceeded() || std::ranges::any_of(reader_pools_, &MemoryPool::is_under_pressure);
+  return request_queue_->is_exceeded() || condition_pool_->get_queue().has_waiters() ||
+         std::ranges::any_of(reader_pools_, &MemoryPool::is_under_pressure);
 }
 
 }  // namespace fstore

@@ -24,7 +24,7 @@ class alignas(64) MemoryPool {
       : queue_(std::move(queue)), output_share_(std::move(output_share)), limit_bytes_(limit_bytes) {}
 
   // Serves the reservations that are large, or do not fit.
-  [[nodiscard]] const MemoryQueue& get_queue() const { return *queue_; }
+  [[nodiscard]] MemoryQueue& get_queue() const { return *queue_; }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] size_t get_limit_bytes() const { return limit_bytes_.load(std::memory_order_relaxed); }
   // Only MemoryReservation::set_byte_count() takes the usage above this.
@@ -43,7 +43,7 @@ class alignas(64) MemoryPool {
 
 // Divides one limit among the pools and the queues of a node. Thread-safe.
 //
-// The pages for the conditions of writes have their own pool and queue. They are needed while the write holds its
+// The pages and old values that writes read have their own pool and queue. They are needed while the write holds its
 // memory, so they could not wait in the same queue.
 class MemoryAccount {
  public:

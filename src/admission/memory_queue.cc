@@ -66,6 +66,15 @@ Task<bool> MemoryQueue::acquire_bytes(size_t byte_count, MemoryOwner owner, Rank
   co_return waiter.leave_queue();
 }
 
+Task<bool> MemoryQueue::wait_until_excess_ends(MemoryOwner owner, TimePoint deadline) {
+  while (true) {
+    const uint64_t generation = excess_ended_.get_generation();
+    if (!is_exceeded_by(owner)) co_return true;
+    if (get_current_time() >= deadline) co_return false;
+    co_await excess_ended_.wait_for_change(generation, deadline);
+  }
+}
+
 void MemoryQueue::release_bytes(size_t byte_count, uint64_t client) {
   const MutexLock lock(mutex_);
   const Holding holding = get_holding(client);
@@ -101,7 +110,10 @@ void MemoryQueue::grant_to_waiters() {
   const Holding holding = get_holding(exceeding_client_);
   const bool has_excess_ended =
       holding.byte_count == 0 || is_within_share(get_tenant_bytes(holding.tenant), used_bytes_);
-  if (has_excess_ended) exceeding_client_ = kNoClient;
+  if (has_excess_ended) {
+    exceeding_client_ = kNoClient;
+    excess_ended_.notify_all();
+  }
   auto served_tenant = waiting_tenants_.end();
   for (auto tenant = waiting_tenants_.begin(); tenant != waiting_tenants_.end(); ++tenant) {
     if (!is_exceeded()) served_tenant = tenant;

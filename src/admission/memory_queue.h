@@ -39,6 +39,9 @@ class MemoryQueue {
   [[nodiscard]] bool try_acquire_bytes(size_t byte_count, std::optional<MemoryOwner> owner);
   // Returns false at `deadline`.
   Task<bool> acquire_bytes(size_t byte_count, MemoryOwner owner, Rank rank, TimePoint deadline);
+  // Precedes a new request of a client whose earlier ones finish without it, so that a pipeline cannot exceed the limit
+  // without end. Returns false at `deadline`.
+  Task<bool> wait_until_excess_ends(MemoryOwner owner, TimePoint deadline);
   void release_bytes(size_t byte_count, uint64_t client);
   void reassign_bytes(size_t byte_count, uint64_t old_client, uint64_t new_client);
 
@@ -88,6 +91,7 @@ class MemoryQueue {
   std::atomic<size_t> waiter_count_ = 0;
   std::atomic<size_t> used_bytes_ = 0;
   std::atomic<uint64_t> exceeding_client_ = kNoClient;
+  Signal excess_ended_;
   // Neither has entries of 0 bytes.
   boost::unordered_flat_map<uint64_t, Holding> holdings_ ABSL_GUARDED_BY(mutex_);
   boost::unordered_flat_map<TenantId, size_t> tenant_bytes_ ABSL_GUARDED_BY(mutex_);

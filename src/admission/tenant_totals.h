@@ -39,7 +39,9 @@ class TenantCounter {
   TenantCounter(const TenantCounter&) = delete;
   TenantCounter& operator=(const TenantCounter&) = delete;
 
-  void count_read(std::string_view tenant, uint64_t byte_count) { count_request(tenant, {1, byte_count, 0, 0}); }
+  void count_read(std::string_view tenant, uint64_t byte_count, uint64_t read_count = 1) {
+    count_request(tenant, {read_count, byte_count, 0, 0});
+  }
   void count_write(std::string_view tenant, uint64_t row_count, uint64_t byte_count) {
     count_request(tenant, {0, 0, row_count, byte_count});
   }

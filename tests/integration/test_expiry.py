@@ -229,3 +229,10 @@ def test_wrong_wall_clock_expires_no_row(cluster, tmp_path, offset_s):
     for key in keys:
         delay_ms = offset_ms if key == b"after1" and offset_s > 0 else 0
         assert HOUR_MS - 60_000 < client.read("ROW.TTL", "t", key).result - delay_ms <= HOUR_MS
+
+
+def test_deadline_change_of_missing_row_has_its_own_position(writer, reader, table):
+    put_position = writer.write("ROW.PUT", table, "other", "value")
+    position = writer.write("ROW.EXPIRE", table, "missing", HOUR_MS)
+    assert position > put_position
+    assert reader.read("ROW.GET", table, "missing", "AFTER", position, "WAIT", 30_000).result is None

@@ -141,7 +141,10 @@ def test_the_commit_of_an_import_crosses_tenants_only_on_request(cluster):
     contents = cluster.store.get_object(max(cluster.store.list_objects(IMPORTED_PACK_PREFIX)))
     command = ["IMPORT.COMMIT", int(result.stdout), contents, "REPLACE", "PREFIX"]
     for prefix in ["shop1", ""]:
-        assert "not limited to one tenant" in str(client.call(*command, prefix))
+        position = client.read("TABLE.LIST", "LATEST").position
+        conflict = client.expect_error("CONFLICT", *command, prefix)
+        assert "not limited to one tenant" in conflict.text
+        assert conflict.position >= position
     assert read_tables(client) == tables
     client.write(*command, "shop1", "MULTITENANT")
     assert read_tables(client) == {b"shop1:orders": NEW_ROWS}

@@ -3,6 +3,7 @@
 import json
 
 from harness.client import LATEST
+from harness.router import start_router
 from harness.transfer import run_command
 from harness.waiting import wait_until
 
@@ -76,3 +77,30 @@ def test_only_permitted_reads_count_and_only_monitors_see_them(secure):
     assert shop.call("LOG.READ", cursor, "PREFIX", "shop1:", "WAIT", 0) == [cursor, []]
     wait_for_counts(secure.cluster, "reads", {"shop1": 2}, **secure.get_client_options("admin"))
     assert shop.call("INFO", "usage") == b""
+
+
+def test_counters_have_the_rows_and_replies_of_each_command(cluster):
+    """A case has commands, and the reads, read_bytes, writes and write_bytes that they add."""
+    large_value, large_reply_bytes = "v" * 1000, len("$1000\r\n\r\n") + 1000
+    primary = cluster.start_primary()
+    client, routed_client = primary.connect(), start_router(cluster).connect()
+    assert client.call("MSET", "large", large_value, "small", "v") == "OK"
+    cases = [
+        ([["SETNX", "small", large_value]], (0, 0, 0, 0)),
+        ([["INCR", "small"]], (0, 0, 0, 0)),
+        ([["DEL", "missing"]], (0, 0, 0, 0)),
+        ([["ROW.EXPIRE", "redis:0", "missing", 60_000]], (0, 0, 0, 0)),
+        ([["ROW.GET", "redis:missing", "key"]], (0, 0, 0, 0)),
+        ([["ROW.INCRBY", "redis:0", "n", 10], ["INCR", "n"]], (0, 0, 2, 6)),
+        ([["EXPIRE", "large", 3600]], (0, 0, 1, 1005)),
+        ([["GETEX", "large", "EX", 3600]], (1, large_reply_bytes, 1, 1005)),
+        ([["MULTI"], ["GET", "large"], ["EXISTS", "small"], ["EXEC"]], (2, large_reply_bytes + len(":1\r\n"), 0, 0)),
+        ([["GET", "small"]], (1, len("$1\r\nv\r\n"), 0, 0)),
+    ]
+    totals = [0, 0, 1 + 1, 1005 + 6]
+    for commands, counts in cases:
+        for sender in (client, routed_client):
+            sender.call_pipelined(commands)
+            totals = [total + count for total, count in zip(totals, counts, strict=True)]
+    expected = dict(zip(["reads", "read_bytes", "writes", "write_bytes"], totals, strict=True))
+    wait_until(lambda: get_usage(cluster)[0].get("redis") == expected, f"the counters are {expected}")

@@ -42,6 +42,14 @@ bool needs_upgrade(const Validation& validation, const RootTracker& roots) {
   return resolved != nullptr && resolved->has_deadlines && roots.get_newest_root()->stored_format < StoredFormat::k5;
 }
 
+void count_written_rows(const LogRecord& record, WriteResult& result) {
+  for (const Operation& operation : record) {
+    if (!operation.changes_row()) continue;
+    ++result.written_row_count;
+    result.written_bytes += operation.key.size() + operation.value.size();
+  }
+}
+
 // Returns the first prefix whose tables `transaction` drops across tenants without MULTITENANT.
 std::optional<std::string_view> find_unconfirmed_prefix(const Transaction& transaction, const TenantRule& rule) {
   for (const Mutation& mutation : transaction) {
@@ -119,10 +127,11 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
   Write& write = client.writes.front();
   if (write.size.drops_other_tables) {
     if (const auto prefix = find_unconfirmed_prefix(write.transaction, tenants_.get_registry().get_rule())) {
-      send_reply(write.reply, {Outcome::kLeaseConflict, 0,
-                               fmt::format("PREFIX {:?} is not limited to one tenant; end it with a tenant's whole "
-                                           "name and separator, or add MULTITENANT",
-                                           *prefix)});
+      WriteResult conflict{Outcome::kLeaseConflict, 0,
+                           fmt::format("PREFIX {:?} is not limited to one tenant; end it with a tenant's whole "
+                                       "name and separator, or add MULTITENANT",
+                                       *prefix)};
+      append_write(std::move(write), {{}, std::move(conflict)}, std::nullopt);
       co_return Status();
     }
   }
@@ -138,6 +147,11 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     if (!packs && packs.error().code != ErrorCode::kNotFound) co_return packs;
   }
 
+  MemoryQueue& condition_queue = replica_.client_memory.get_condition_pool()->get_queue();
+  if (write.size.reads_rows && condition_queue.is_exceeded_by(write.get_memory_owner()) &&
+      !co_await condition_queue.wait_until_excess_ends(write.get_memory_owner(), write.request.deadline)) {
+    co_return make_refusal(kMemoryTimeoutReason);
+  }
   const std::unique_ptr<Prefetch> prefetch = std::move(write.prefetch);
   if (prefetch) co_await prefetch->task.join();
   ConditionReader own_conditions = create_condition_reader();
@@ -188,7 +202,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
         resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id, get_current_time())
                             : std::nullopt;
     if (!unmet_demand) {
-      append_write(std::move(write), std::move(*turn), std::move(*overlay));
+      append_write(std::move(write), std::move(*turn), std::move(overlay));
       co_return Status();
     }
     record_rare_branch("write waits for a merge");
@@ -254,12 +268,15 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, 
 
 Task<Status> Sequencer::fetch_condition_pages(const Client& client, ConditionReader& conditions) const {
   record_rare_branch("write suspended for a page");
-  const RequestContext& request = client.writes.front().request;
-  if (!co_await conditions.reserve_memory({client.id}, request.deadline)) co_return make_refusal(kMemoryTimeoutReason);
-  const Status status = co_await conditions.fetch_missing_pages(request);
+  const Write& write = client.writes.front();
+  if (!co_await conditions.reserve_memory(write.get_memory_owner(), write.request.deadline))
+    co_return make_refusal(kMemoryTimeoutReason);
+  const Status status = co_await conditions.fetch_missing_pages(write.request);
   if (status) co_return status;
   replica_.errors.report_error("reading the row of a condition", status.error());
-  co_return make_refusal("the row of a condition could not be read from the store");
+  co_return make_refusal(get_current_time() >= write.request.deadline
+                             ? "timeout while reading the rows of conditions from the store"
+                             : "the row of a condition could not be read from the store");
 }
 
 Task<Status> Sequencer::wait_for_tenant_sizes(TimePoint deadline) const {
@@ -275,9 +292,9 @@ Task<Status> Sequencer::wait_for_tenant_sizes(TimePoint deadline) const {
 Task<Status> Sequencer::reserve_copied_bytes(Write& write, size_t byte_count) const {
   byte_count += byte_count / 8;  // This bounds the repetitions if the values keep growing.
   write.size.overlay_bytes += byte_count - std::exchange(write.size.copied_bytes, byte_count);
-  write.copy_memory = std::make_unique<MemoryReservation>(replica_.client_memory.get_condition_pool());
+  write.copy_memory = std::make_shared<MemoryReservation>(replica_.client_memory.get_condition_pool());
   const size_t memory_bytes = 2 * byte_count;  // The result, and the reply that is encoded from it.
-  const MemoryOwner owner{write.client};
+  const MemoryOwner owner = write.get_memory_owner();
   const TimePoint deadline = write.request.deadline;
   if (write.copy_memory->try_grow(memory_bytes, owner) ||
       co_await write.copy_memory->wait_to_grow(memory_bytes, owner, deadline, deadline)) {
@@ -301,16 +318,17 @@ Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view rea
   co_return Status();
 }
 
-void Sequencer::append_write(Write&& write, Turn&& turn, OverlayShares::Reservation&& overlay) {
+void Sequencer::append_write(Write&& write, Turn&& turn, std::optional<OverlayShares::Reservation>&& overlay) {
   SequencedWrite& sequenced = sequenced_.emplace_back(std::move(write), std::move(turn.log_permit));
   if (auto* resolved = std::get_if<ResolvedTransaction>(&turn.validation)) {
     sequenced.result = std::move(resolved->result);
     sequenced.record = std::move(resolved->record);
     sequenced.buffers = std::move(resolved->buffers);
-    if (resolved->copied_bytes > 0) {
+    count_written_rows(sequenced.record, sequenced.result);
+    if (const size_t byte_count = resolved->copied_bytes; byte_count > 0) {
       const TenantId tenant = sequenced.write.request.tenant;
-      tenants_.get_registry().record_usage(tenant, TenantLimit::kWriteBytes, tenants_.get_settings(tenant),
-                                           resolved->copied_bytes, get_current_time());
+      tenants_.get_registry().record_usage(tenant, TenantLimit::kWriteBytes, tenants_.get_settings(tenant), byte_count,
+                                           get_current_time());
     }
     if (resolved->changes_schema) {
       schema_ = std::move(resolved->schema);
@@ -321,10 +339,10 @@ void Sequencer::append_write(Write&& write, Turn&& turn, OverlayShares::Reservat
     sequenced.has_deadlines = resolved->has_deadlines;
     if (sequenced.has_deadlines || sequenced.names)
       deadlines_.note_sequenced_record(sequenced.record, sequenced.has_deadlines);
-    if (!sequenced.record.empty()) {
+    if (!sequenced.record.empty() || sequenced.write.size.needs_position) {
       uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
       sequenced_bytes_ += sequenced.write.size.overlay_bytes;
-      uncheckpointed_.emplace_back(append_record(sequenced.record), std::move(overlay));
+      uncheckpointed_.emplace_back(append_record(sequenced.record), std::move(*overlay));
     }
   } else {
     sequenced.result = std::get<WriteResult>(std::move(turn.validation));
@@ -440,6 +458,7 @@ void Sequencer::reply_to_committed_writes() {
     } else {
       sequenced.result.transaction = std::move(sequenced.write.transaction);
     }
+    sequenced.result.old_value_memory = std::move(sequenced.write.copy_memory);
     send_reply(sequenced.write.reply, std::move(sequenced.result));
   }
 }

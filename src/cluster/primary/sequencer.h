@@ -39,7 +39,8 @@ struct SequencerOptions {
 // reveal the effect of uncommitted records, and only that commit proves that no successor had changed the data.
 //
 // Each client's writes are sequenced in order by a task of its own, so whatever one waits for delays no other client:
-// its share of the overlay, its tenant's turn in the log, the pages of a condition, or a merge of its table.
+// its share of the overlay, its tenant's turn in the log, the pages of a condition, the memory that the client's unsent
+// old values hold, or a merge of its table.
 class Sequencer {
  public:
   // The engine is at the writer's committed position.
@@ -95,7 +96,9 @@ class Sequencer {
     Term term = 0;
     Position token = 0;
     std::unique_ptr<Prefetch> prefetch;
-    std::unique_ptr<MemoryReservation> copy_memory;  // For `size.copied_bytes`.
+    std::shared_ptr<MemoryReservation> copy_memory;  // For `size.copied_bytes`.
+
+    [[nodiscard]] MemoryOwner get_memory_owner() const { return {client, request.tenant}; }
   };
   struct Client {
     ClientId id = 0;
@@ -134,7 +137,8 @@ class Sequencer {
   Task<Status> wait_for_tenant_sizes(TimePoint deadline) const;
   Task<Status> reserve_copied_bytes(Write& write, size_t byte_count) const;
   Task<Status> wait_for_checkpoint(Client& client, std::string_view reason, TimePoint wakeup_time = kNoDeadline);
-  void append_write(Write&& write, Turn&& turn, OverlayShares::Reservation&& overlay);
+  // A write that has failed needs no `overlay`.
+  void append_write(Write&& write, Turn&& turn, std::optional<OverlayShares::Reservation>&& overlay);
   // Also sets the log time if that has advanced, and if the database has deadlines.
   Position append_record(const LogRecord& record);
   void append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count);

@@ -34,7 +34,9 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
       ++usage->get_amount(kSchemaChanges);
     } else if (mutation.counts_as_write()) {
       ++usage->get_amount(kWrites);
-      usage->get_amount(kWriteBytes) += mutation.key.size() + mutation.value.size();
+      const bool is_increment =
+          mutation.type == kIncrementRow || mutation.update.action == RowUpdate::Action::kIncrement;
+      usage->get_amount(kWriteBytes) += mutation.key.size() + (is_increment ? 0 : mutation.value.size());
     }
     if (mutation.can_add_row() || mutation.is_attachment()) {
       ++usage->get_amount(kStoredBytes);
@@ -68,7 +70,8 @@ std::optional<std::string> charge_tenant_limits(const Transaction& transaction, 
     const TenantSettings settings = tenants.get_settings(tenant);
     const uint64_t stored_bytes = usage.is_replaced ? 0 : sizes.get_byte_count(tenant, published_checkpoint_id);
     for (const TenantLimit limit : kLimits) {
-      if (usage.get_amount(limit) == 0) continue;
+      // The old values that a write copies count toward kWriteBytes too, once its validation has found them.
+      if (usage.get_amount(limit == kWriteBytes ? kWrites : limit) == 0) continue;
       const bool is_within_limit = limit == kStoredBytes ? stored_bytes < settings.get_limit(limit)
                                                          : registry.is_within_rate(tenant, limit, settings, now);
       if (!is_within_limit) return describe_exceeded_limit(name, limit, settings);

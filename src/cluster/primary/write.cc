@@ -26,6 +26,7 @@ TransactionSize measure_transaction(std::span<const Mutation> mutations) {
     size.overlay_bytes += operation_count * (kOperationOverheadBytes + mutation.table.size()) +
                           2 * mutation.key.size() + mutation.value.size();
     size.reads_rows |= mutation.reads_row();
+    size.needs_position |= mutation.type == kUpdateRow && !mutation.update.adds_report;
     size.changes_schema |= mutation.changes_schema();
     size.drops_other_tables |= mutation.type == kDropOtherTables;
   }

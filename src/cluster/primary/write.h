@@ -1,6 +1,7 @@
 // Writes as clients state them, before the sequencer validates them and resolves table names.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,8 @@
 #include "storage/format/lease.h"
 
 namespace fstore {
+
+class MemoryReservation;
 
 // The most that the updates of one transaction may return or write again, of their rows' old values.
 inline constexpr size_t kMaxCopiedValueBytes = 64 * kMiB;
@@ -74,7 +77,7 @@ struct Mutation {
   [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
   [[nodiscard]] bool changes_schema() const { return type < Type::kPutRow || type >= Type::kChangeLease; }
   [[nodiscard]] bool reads_row() const { return type >= Type::kExpectValue && type <= Type::kUpdateRow; }
-  // For the limits and the counters of its tenant.
+  // For the limits of its tenant.
   [[nodiscard]] bool counts_as_write() const {
     return !changes_schema() && type != Type::kExpectValue && type != Type::kExpectAbsent;
   }
@@ -92,6 +95,7 @@ struct TransactionSize {
   size_t cpu_cost = 0;         // In units of one row.
   size_t copied_bytes = 0;     // The part of `overlay_bytes` for old values, which a validation has found.
   bool reads_rows = false;
+  bool needs_position = false;      // Its reply has the position, so it gets one of its own even if it changes nothing.
   bool changes_schema = false;      // Apart from the creation of optional tables.
   bool drops_other_tables = false;  // Their number is unknown, and no other field counts them.
 };
@@ -145,6 +149,9 @@ struct WriteResult {
   std::vector<IncrementResult> incremented_values;  // In the order of the increments.
   std::vector<RowReport> row_reports;               // In the order of the updates.
   std::string key;
+  size_t written_row_count = 0;                         // Or deleted.
+  size_t written_bytes = 0;                             // Of their keys and values.
+  std::shared_ptr<MemoryReservation> old_value_memory;  // Covers the old values in `row_reports` twice. It may be null.
   Transaction transaction;  // Returned, so that the thread that has allocated it also frees it. It may be empty.
 };
 

@@ -58,6 +58,7 @@ class ReadSession {
   // True while a read has waited for a snapshot for longer than the default of WAIT.
   [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
   [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }
+  [[nodiscard]] Position get_last_position() const { return last_position_; }
   // True if a read was served since the last call.
   bool take_served_read() { return std::exchange(has_new_served_read_, false); }
   // When a read has last waited for a snapshot.

@@ -149,13 +149,17 @@ std::vector<SessionOwner*> ConnectionGroup::list_owners() {
 void ConnectionGroup::relieve_memory_pressure() {
   const MemoryPool& pool = *worker_.reads.memory;
   const bool is_queue_exceeded = pool.get_queue().is_exceeded();
-  if (!is_queue_exceeded && !pool.is_under_pressure()) return;
+  const bool are_writes_waiting =
+      worker_.context.node.get_client_memory().get_condition_pool()->get_queue().has_waiters();
+  if (!is_queue_exceeded && !are_writes_waiting && !pool.is_under_pressure()) return;
   const TimePoint now = loop_.get_time();
   std::vector<MemoryHolder> holders;
   for (SessionOwner* connection : list_owners()) {
-    const MemoryUsage usage = connection->get_memory_usage();
-    const bool holds_scarce_memory =
-        (is_queue_exceeded && usage.queue_bytes > 0) || (pool.is_under_pressure() && usage.pool_bytes > 0);
+    MemoryUsage usage = connection->get_memory_usage();
+    // Of the queues, only those count in which others may wait.
+    usage.queue_bytes = (is_queue_exceeded ? usage.queue_bytes : 0) +
+                        (are_writes_waiting ? connection->get_session().get_old_value_usage().queue_bytes : 0);
+    const bool holds_scarce_memory = usage.queue_bytes > 0 || (pool.is_under_pressure() && usage.pool_bytes > 0);
     if (!holds_scarce_memory) continue;
     connection->get_session().shorten_wait();
     connection->get_session().release_backlog_memory(now);
@@ -174,7 +178,7 @@ void ConnectionGroup::relieve_memory_pressure() {
     return holder.is_stalled ? holder.usage.queue_bytes : 0;
   };
   if (const auto largest = std::ranges::max_element(holders, {}, get_stalled_queue_bytes);
-      is_queue_exceeded && largest != holders.end() && get_stalled_queue_bytes(*largest) > 0) {
+      largest != holders.end() && get_stalled_queue_bytes(*largest) > 0) {
     evict_holder(*largest);
     holders.erase(largest);
   }

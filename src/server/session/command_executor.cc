@@ -110,8 +110,12 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
   // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
   if (request.type != ReadRequest::Type::kBeginSnapshot && refresh_login()) {
     deferred.read.reset();
+    reader_.get_session().take_served_read();
     co_return std::nullopt;
   }
+  // No later read could be served, and a connection pool would keep the connection.
+  if (outcome.refusal == Refusal::kDiverged && reader_.get_session().has_lost_position())
+    final_state_ = SessionState::kClosed;
   const size_t previous_bytes = replies_.get_byte_count();
   reader_.finish_read(outcome, deferred);
   worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - request.arrival_time);

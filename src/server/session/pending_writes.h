@@ -6,22 +6,17 @@
 
 #include "cluster/primary/write.h"
 #include "runtime/base/future.h"
+#include "server/session/reply_queue.h"
 #include "server/session/session_context.h"
 #include "server/session/write_replies.h"
 
 namespace fstore {
 
-// What a write adds to the counters of its first table's tenant, if it commits.
-struct WriteUsage {
-  std::string tenant;  // Empty if it names no table.
-  uint64_t row_count = 0;
-  uint64_t byte_count = 0;
-};
-
 // The submitted writes of one session that await their replies, oldest first.
 class PendingWrites {
  public:
-  void add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, WriteUsage usage,
+  // `tenant` is that of its first table, whose counters it adds to. It is empty if it names no table.
+  void add_write(Future<WriteResult> result, ReplyFormat format, size_t byte_count, std::string tenant,
                  TimePoint start_time);
 
   // From when the timeout counts for a write that is submitted now. Its wait behind writes that have failed is
@@ -45,7 +40,7 @@ class PendingWrites {
   std::string& get_following_replies() { return writes_.back().following_replies; }
   Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
   // Requires that the oldest result is ready. Returns the position in the reply, or 0.
-  Position move_oldest_reply(std::string& output, SessionWorker& worker);
+  Position move_oldest_reply(ReplyQueue& replies, SessionWorker& worker);
   // The same for a client that has gone.
   void discard_oldest_reply(SessionWorker& worker);
 
@@ -54,7 +49,7 @@ class PendingWrites {
     Future<WriteResult> result;
     ReplyFormat format;
     size_t byte_count;  // Includes the following replies, unless it is the newest write.
-    WriteUsage usage;
+    std::string tenant;
     TimePoint start_time;
     std::string following_replies;
     TimePoint submit_time = get_current_time();

@@ -22,6 +22,12 @@ class ReplyQueue {
   // The reservation that a large reply was produced with is merged into this one.
   MemoryReservation& get_memory() { return memory_; }
   [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_.get_usage(); }
+  // The tail ends with a write's reply of `byte_count`, whose old values `memory` covers in the pool for conditions. If
+  // the queue is full, that is held until they are sent, which also delays the client's further writes that need it.
+  void take_old_value_memory(MemoryReservation& memory, size_t byte_count);
+  [[nodiscard]] MemoryUsage get_old_value_usage() const {
+    return old_value_memory_ ? old_value_memory_->get_usage() : MemoryUsage();
+  }
   void release_unused_memory() {
     memory_.set_byte_count(std::min(memory_.get_byte_count(), output_.get_memory_bytes()));
   }
@@ -41,6 +47,7 @@ class ReplyQueue {
   std::string& spare_buffer_;
   OutputBuffer output_;
   MemoryReservation memory_;
+  std::unique_ptr<MemoryReservation> old_value_memory_;  // Null unless it has bytes.
 };
 
 }  // namespace fstore

@@ -2,6 +2,7 @@
 
 #include "server/session/authorization.h"
 #include "server/session/request_statistics.h"
+#include "server/session/string_replies.h"
 
 namespace fstore {
 namespace {
@@ -337,10 +338,14 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
   turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
   if (request.is_refused()) turn.overhead_bytes += request_bytes;
   const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
-  admission_.record_read(request, get_login().get_permissions(), work_bytes, reply_bytes, turn);
-
   const bool is_refused = reader.take_refusal();
-  if (reader.get_session().take_served_read() && !is_refused) {
+  const bool is_served = reader.get_session().take_served_read() && !is_refused;
+  // The router removes the header.
+  if (request.call_database && is_served)
+    reply_bytes -=
+        std::min(reply_bytes, measure_call_header(reader.get_session().get_last_position(), request.read.table));
+  admission_.record_read(request, get_login().get_permissions(), work_bytes, reply_bytes, turn);
+  if (is_served) {
     const std::string_view table = request.read.get_table();
     if (!table.empty()) worker_.tenant_counter.count_read(worker_.tenants.get_tenant_name(table), reply_bytes);
   }
@@ -538,9 +543,9 @@ bool Session::needs_input() const {
   if (!get_login().is_authenticated()) return false;
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
   // And the end of the input, which ends a long wait, arrives only after all that precedes it.
-  const bool drains_socket =
-      (blocker_ == Blocker::kCapacity && replies_.is_full() && bytes_sent_over_limit_ <= kMaxSocketBufferBytes) ||
-      executor_.get_reader().get_session().is_wait_long();
+  const bool drains_socket = ((blocker_ == Blocker::kCapacity || wait_ == Wait::kEarlierWrites) && replies_.is_full() &&
+                              bytes_sent_over_limit_ <= kMaxSocketBufferBytes) ||
+                             executor_.get_reader().get_session().is_wait_long();
   return requests_.get_input().get_bytes().size() < (drains_socket ? kMaxRequestBytes : kMaxBacklogBytes);
 }
 

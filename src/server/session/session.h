@@ -91,6 +91,8 @@ class Session {
   ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 
   [[nodiscard]] MemoryUsage get_memory_usage() const;
+  // What unsent replies hold of the memory for conditions.
+  [[nodiscard]] MemoryUsage get_old_value_usage() const { return replies_.get_old_value_usage(); }
   // True if the session releases its memory only once the client has sent or received more.
   [[nodiscard]] bool is_waiting_for_client() const;
   // Lets a read that waits for a position or for freshness release its memory soon.

@@ -90,7 +90,7 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
   if (!is_served) {
     lookup = {.snapshot = &snapshot, .slice = can_continue ? &slice : nullptr};
   } else if (progress == Progress::kNoTable) {
-    writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
+    write_missing_table_error(snapshot.point.position, execution.get_missing_table());
   } else {
     std::string header;
     const int64_t number = get_reply_number(request.read, execution.get_number(), execution.get_min_deadline_ms());
@@ -156,8 +156,7 @@ void SessionReader::append_reply(const Request& request, const ReadOutcome& outc
   if (outcome.kind == Kind::kShed) return shed_read(request.read);
   if (outcome.kind == Kind::kTooLarge)
     return writer.write_error("ERR reply exceeds the limit of 64 MiB; request fewer rows");
-  if (outcome.kind == Kind::kNoTable)
-    return writer.write_error(format_missing_table_error(outcome.position, outcome.detail));
+  if (outcome.kind == Kind::kNoTable) return write_missing_table_error(outcome.position, outcome.detail);
   write_reply_prefix(request, outcome.position, outcome.checkpoint_id, protocol_, replies_.get_tail());
   write_result_header(request, outcome.element_count,
                       get_reply_number(request.read, outcome.number, outcome.min_deadline_ms), writer);
@@ -172,6 +171,11 @@ void SessionReader::refuse_unstarted_read(const Request& request) {
   const TenantLimit limit = request.verdict == Verdict::kOverReadLimit ? TenantLimit::kReads : TenantLimit::kReadBytes;
   refuse_read(Refusal::kUnavailable,
               describe_exceeded_limit(tenant, limit, worker_.tenants.get_settings(get_tenant_id(tenant))));
+}
+
+void SessionReader::write_missing_table_error(Position position, std::string_view table) {
+  session_.take_served_read();  // A read that fails does not count for its tenant.
+  ReplyWriter(replies_.get_tail(), protocol_).write_error(format_missing_table_error(position, table));
 }
 
 void SessionReader::shed_read(const ReadRequest& request) {

@@ -52,6 +52,7 @@ class SessionReader {
   // Converts ReadOutcome::number into that of the reply. `deadline_ms` is ReadOutcome::min_deadline_ms.
   [[nodiscard]] int64_t get_reply_number(const ReadRequest& request, int64_t number, uint64_t deadline_ms) const;
   void append_reply(const Request& request, const ReadOutcome& outcome, DeferredRequest::Read& read);
+  void write_missing_table_error(Position position, std::string_view table);
   void shed_read(const ReadRequest& request);
 
   SessionWorker& worker_;

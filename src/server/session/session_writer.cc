@@ -11,17 +11,6 @@ Task<> hold_until_answered(SessionWorker& worker, PendingWrites writes, MemoryRe
   }
 }
 
-WriteUsage measure_usage(const Transaction& transaction, const TenantView& tenants) {
-  if (transaction.empty()) return {};
-  WriteUsage usage{std::string(tenants.get_tenant_name(transaction.front().table))};
-  for (const Mutation& mutation : transaction) {
-    if (!mutation.counts_as_write()) continue;
-    ++usage.row_count;
-    usage.byte_count += mutation.key.size() + mutation.value.size();
-  }
-  return usage;
-}
-
 }  // namespace
 
 bool SessionWriter::try_reserve_memory(const Command& command, Arguments arguments, MemoryOwner owner) {
@@ -102,12 +91,12 @@ void SessionWriter::authorize_transaction(const Permissions& permissions) {
 void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_time, Position token) {
   worker_.counters.writes.increment();
   Transaction transaction = builder.take_transaction();
-  WriteUsage usage = measure_usage(transaction, worker_.tenants);
+  std::string tenant(transaction.empty() ? "" : worker_.tenants.get_tenant_name(transaction.front().table));
   const TimePoint start_time = get_start_time(arrival_time);
   builder.get_reply_format().protocol = client_.protocol;
   writes_.add_write(
       worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time, token),
-      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(usage), start_time);
+      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(tenant), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {
@@ -118,7 +107,7 @@ Position SessionWriter::move_replies(ReplyQueue& replies) {
   const size_t previous_bytes = replies.get_byte_count();
   Position position = 0;
   while (!writes_.is_empty() && writes_.get_oldest_result().is_ready()) {
-    position = std::max(position, writes_.move_oldest_reply(replies.get_tail(), worker_));
+    position = std::max(position, writes_.move_oldest_reply(replies, worker_));
   }
   memory_.transfer_bytes(replies.get_memory(), replies.get_byte_count() - previous_bytes);
   update_memory();

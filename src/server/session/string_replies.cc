@@ -1,5 +1,7 @@
 #include "server/session/string_replies.h"
 
+#include <fmt/format.h>
+
 #include "server/session/string_arguments.h"
 
 namespace fstore {
@@ -92,6 +94,11 @@ void write_call_header(Position position, std::string_view table, ReplyWriter wr
   writer.write_array_header(3);
   writer.write_integer(position);
   writer.write_string(table);
+}
+
+size_t measure_call_header(Position position, std::string_view table) {
+  constexpr std::string_view kDelimiters = "*3\r\n:\r\n$\r\n\r\n";
+  return kDelimiters.size() + fmt::format_int(position).size() + fmt::format_int(table.size()).size() + table.size();
 }
 
 }  // namespace fstore

@@ -29,6 +29,12 @@ enum class StringReplyType : uint8_t {
 // For a command that only reads the rows that it names.
 StringReplyType get_read_reply_type(StringCommand command);
 
+// For the counters of a tenant.
+inline bool counts_as_read(StringReplyType type) {
+  using enum StringReplyType;
+  return type == kOldValue || type == kOldValues || type >= kExistingCount;
+}
+
 // The reply that a command of a transaction gets once that is committed.
 struct StringReply {
   StringReplyType type = StringReplyType::kOk;
@@ -43,5 +49,6 @@ void write_string_result_header(StringCommand command, size_t element_count, int
 
 // What precedes the reply to STRING.CALL, so that a router can keep reads from going backward.
 void write_call_header(Position position, std::string_view table, ReplyWriter writer);
+size_t measure_call_header(Position position, std::string_view table);
 
 }  // namespace fstore

@@ -4,13 +4,15 @@ namespace fstore {
 
 using Outcome = WriteResult::Outcome;
 
-void write_commit_reply(const WriteResult& result, const ReplyFormat& format, std::string& output) {
+ReadUsage write_commit_reply(const WriteResult& result, const ReplyFormat& format, std::string& output) {
   ReplyWriter writer(output, format.protocol);
   if (result.new_lease != 0) {
     writer.write_array_header(2);
     writer.write_integer(result.position);
-    return writer.write_integer(result.new_lease);
+    writer.write_integer(result.new_lease);
+    return {};
   }
+  ReadUsage usage;
   if (!format.call_table.empty()) write_call_header(result.position, format.call_table, writer);
   if (format.is_exec) writer.write_array_header(format.command_count);
   auto increment = result.incremented_values.begin();
@@ -18,7 +20,9 @@ void write_commit_reply(const WriteResult& result, const ReplyFormat& format, st
   std::span<const RowReport> reports = result.row_reports;
   for (size_t index = 0; index < format.command_count; ++index) {
     if (string_reply != format.string_replies.end() && string_reply->command_index == index) {
+      const size_t offset = output.size();
       write_string_reply(*string_reply, reports.first(string_reply->report_count), writer);
+      if (counts_as_read(string_reply->type)) usage = {usage.read_count + 1, usage.byte_count + output.size() - offset};
       reports = reports.subspan(string_reply++->report_count);
       continue;
     }
@@ -27,6 +31,7 @@ void write_commit_reply(const WriteResult& result, const ReplyFormat& format, st
     writer.write_integer(result.position);
     if (is_increment) writer.write_signed_integer(increment++->value);
   }
+  return usage;
 }
 
 std::string describe_write_failure(const WriteResult& result) {

@@ -17,8 +17,14 @@ struct ReplyFormat {
   std::string_view call_table;                         // Empty unless a command came inside STRING.CALL.
 };
 
+// The commands of a transaction that only read or that return old values, and the bytes of their replies.
+struct ReadUsage {
+  size_t read_count = 0;
+  size_t byte_count = 0;
+};
+
 // The outcome of `result` is kCommitted.
-void write_commit_reply(const WriteResult& result, const ReplyFormat& format, std::string& output);
+ReadUsage write_commit_reply(const WriteResult& result, const ReplyFormat& format, std::string& output);
 // For any other outcome. It starts with the error code.
 std::string describe_write_failure(const WriteResult& result);
 

@@ -1,0 +1,92 @@
+"""The memory and the work of writes that return their rows' old values, or write them again."""
+
+import os
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.client import ErrorReply, encode_command, get_error_code
+from harness.waiting import wait_until
+
+# A thread's pool for small buffers then has 12 MiB, and the queue for conditions 16 MiB.
+NODE_OPTIONS = {"threads": 8, "memory_cache": "1GiB"}
+
+
+def send_without_receiving(node, commands):
+    client = node.connect()
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    client.socket.sendall(b"".join(encode_command(command) for command in commands))
+    return client
+
+
+@pytest.mark.parametrize(("key_count", "value_bytes"), [(2, 16 << 20), (250, 100 << 10)])
+def test_slow_receiver_gets_every_deleted_value(cluster, key_count, value_bytes):
+    primary = cluster.start_primary(write_timeout="60s", **NODE_OPTIONS)
+    writer = primary.connect()
+    values = [os.urandom(value_bytes) for _ in range(key_count)]
+    assert writer.call_pipelined(["SET", *entry] for entry in enumerate(values)) == ["OK"] * key_count
+
+    client = send_without_receiving(primary, (["GETDEL", key] for key in range(key_count)))
+    wait_until(lambda: writer.call("DBSIZE") < key_count, "the first value is deleted")
+    time.sleep(0.5)  # The node looks for clients to close every 100 ms.
+    assert writer.call("DBSIZE") > 0, "expected the later deletions to wait until the first replies are sent"
+    assert [client.receive() == value for value in values] == [True] * key_count
+    assert primary.get_info()["clients_evicted_total"] == 0
+
+
+def test_stalled_receiver_is_closed_when_other_writes_need_its_memory(cluster):
+    primary = cluster.start_primary(write_timeout="60s", **NODE_OPTIONS)
+    writer = primary.connect()
+    value = os.urandom(16 << 20)
+    assert writer.call("MSET", "first", value, "second", value) == "OK"
+    stalled_client = send_without_receiving(primary, [["GETEX", "first", "EX", 3600]])
+    wait_until(lambda: writer.call("TTL", "first") > 0, "the first write has committed")
+    assert writer.call("GETDEL", "second") == value
+    assert primary.get_info()["clients_evicted_total"] == 1
+    stalled_client.close()
+
+
+@pytest.mark.page_store
+def test_endless_pipeline_of_expire_leaves_memory_to_other_tenant(cluster):
+    in_flight_count = 200
+    cluster.start_store("s3")
+    primary = cluster.start_primary(**NODE_OPTIONS)
+    client, loader = primary.connect(), primary.connect()
+    client.write("TABLE.CREATE", "shop1:pages", "shop2:pages")
+    client.write("ROW.PUT", "shop2:pages", "home", bytes(400 << 10))
+    loader.write("ROW.PUT", "shop1:pages", "home", bytes(200 << 10))
+    has_started, is_finished = threading.Event(), threading.Event()
+
+    def keep_writes_in_flight():
+        for _ in range(in_flight_count):
+            loader.send("ROW.EXPIRE", "shop1:pages", "home", 3_600_000)
+        while not is_finished.is_set():
+            loader.receive()
+            has_started.set()
+            loader.send("ROW.EXPIRE", "shop1:pages", "home", 3_600_000)
+
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(keep_writes_in_flight)
+        try:
+            assert has_started.wait(30)
+            for _ in range(3):
+                client.write("ROW.EXPIRE", "shop2:pages", "home", 3_600_000)
+        finally:
+            is_finished.set()
+        load.result()
+
+
+@pytest.mark.parametrize("first_commands", [[]], ids=["alone"])
+def test_old_value_of_empty_key_counts_toward_write_bytes(cluster, tmp_path, first_commands):
+    tenants_path = tmp_path / "tenants"
+    tenants_path.write_text("redis write-bytes=1MiB\n")
+    client = cluster.start_primary(tenants_file=tenants_path).connect()
+    client.write("TABLE.CREATE", "other:table")
+    assert client.call("SET", "", bytes(1 << 20)) == "OK"
+    replies = (client.call_transaction(*first_commands, ["GETEX", "", "EX", 3600]) for _ in range(50))
+    refusal = next((reply for reply in replies if isinstance(reply, ErrorReply)), None)
+    assert get_error_code(refusal) == "UNAVAILABLE"
+    assert "write-bytes" in refusal.text
