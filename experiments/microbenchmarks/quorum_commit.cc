@@ -90,7 +90,7 @@ class OpenLoopWriter {
     }
     trims.cancel_all();
     TailRecovery recovery(links_, members_);
-    const auto tail = co_await recovery.read_tail(writer_.get_committed_count() - 1, get_deadline());
+    const auto tail = co_await recovery.read_tail(writer_.get_committed_count() - 1, 10s);
     FSTORE_CHECK(tail && *tail == std::vector{*last_batch_});
     print_latencies(fmt::format("commit of {} rows/s in {:.0f} batches/s", rate,
                                 static_cast<double>(writer_.get_committed_count()) / options_.seconds),

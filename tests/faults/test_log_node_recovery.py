@@ -7,6 +7,7 @@ import pytest
 
 from harness.client import WAIT, Client, get_error_code
 from harness.feed import list_changes, read_feed
+from harness.ports import format_address
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.security import SecureCluster
 from harness.transfer import read_objects, replace_objects, run_command
@@ -164,10 +165,33 @@ def test_accepted_loss_loses_nothing_if_the_log_nodes_return(cluster):
     assert list_keys(cluster.start_primary()) == ["stored", "unstored"]
 
 
-def test_accepted_loss_ends_when_the_paused_primary_resumes(cluster):
+def test_loss_is_not_accepted_while_the_primary_is_paused(cluster):
     primary = start_database(cluster)
     primary.pause()
+    result = cluster.run_log_command(recover=True, accept_data_loss=True)
+    assert (result.returncode, "may acknowledge further writes" in result.stderr) == (1, True), result
+
+
+@pytest.mark.xfail(reason="a primary that reaches two log nodes cannot tell a partition from an outage of the store")
+def test_partitioned_primary_acknowledges_no_write_after_an_accepted_loss(cluster):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(use_proxies=True)
+    links = [cluster.start_proxy(cluster.start_log_node().port) for _ in range(3)]
+    assert cluster.run_log_command(nodes=",".join(format_address(link.port) for link in links)).returncode == 0
+    primary.store_proxy.block()
+    for proxy in [primary.peer_proxy, *links]:
+        proxy.refuse_new_connections()
     cluster.accept_loss_of_log()
+    cluster.start_primary()
+    assert get_error_code(primary.connect().call("TABLE.CREATE", "lost")) is not None
+
+
+def test_accepted_loss_ends_when_the_unreachable_primary_resumes(cluster):
+    primary = start_database(cluster)
+    primary.pause()
+    primary.peer_proxy.refuse_new_connections()
+    cluster.accept_loss_of_log()
+    primary.peer_proxy.heal()
     primary.resume()
     wait_until(lambda: primary.read_log().count("writes commit on the log nodes") == 2, "the primary has switched")
     put_unstored_row(primary, "unstored")

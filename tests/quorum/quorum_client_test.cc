@@ -53,6 +53,17 @@ TEST_F(QuorumClientTest, HungDiskDelaysNoRecovery) {
   EXPECT_EQ(recover_tail().value(), Batches{"a"});
 }
 
+// The primary could otherwise certify a position below one that the candidate has stored.
+TEST_F(QuorumClientTest, NoBatchIsReturnedWhileThePrimaryCanConfirmItsTerm) {
+  commit_batches({"a"});
+  for (const char* address : {"log-1", "log-2"}) network.block_link("candidate", address);
+  const Executor::Scope scope(executor);
+  TailRecovery recovery(links, generation);
+  EXPECT_FALSE(run_task(recovery.read_batches(0, 1s)));
+  network.unblock_all_links();
+  EXPECT_EQ(run_task(recovery.read_batches(0, 5s)).value(), Batches{"a"});
+}
+
 TEST_F(QuorumClientTest, OldImageAndLaggingMemberDoNotEndTheTail) {
   commit_without_last_member();
   nodes[0].restart_with_disk(old_image_);

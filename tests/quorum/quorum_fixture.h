@@ -59,7 +59,7 @@ class QuorumFixture {
   Result<Batches> recover_tail(BatchIndex first_index = 0) {
     const Executor::Scope scope(executor);
     TailRecovery recovery(links, generation);
-    return run_task(recovery.read_tail(first_index, get_deadline()));
+    return run_task(recovery.read_tail(first_index, 2s));
   }
   bool is_generation_confirmed() {
     return run_task(confirm_generation_is_open(links, generation, get_deadline())).has_value();

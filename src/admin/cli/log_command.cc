@@ -49,7 +49,7 @@ Status recover_log(LogSettings& settings) {
   const Result<monitoring::ClusterSample> sample = settings.accept_data_loss();
   FSTORE_RETURN_IF_ERROR(sample);
   fmt::print(
-      "The next primary continues from the store and from the log nodes that answer it. Acknowledged writes that only "
+      "The next primary continues from the store and from the log nodes that it reaches. Acknowledged writes that only "
       "the others have are lost.\n{}\nThis cannot stop the old primary at {}: while it reaches two log nodes, it "
       "acknowledges writes that are lost too. Make sure that it is down, then start a primary.\n",
       format_log_nodes(monitoring::report_log({}, *sample).summary), escape_unprintable(sample->root->primary_address));

@@ -1,11 +1,14 @@
 #include "admin/cli/log_settings.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "admin/cli/root_update.h"
 #include "admin/cli/units.h"
 #include "admin/inspect/stored_database.h"
+#include "runtime/base/address.h"
 
 namespace fstore {
 namespace {
@@ -37,6 +40,20 @@ bool is_listed(const monitoring::ClusterSample& sample, const LogNodeInfo& info)
     const Result<LogNodeInfo>& listed = sample.log_nodes.at(address);
     return listed && listed->description.process_id == info.description.process_id;
   });
+}
+
+// True if a process accepts a connection at `address`, and neither answers nor closes it within `timeout`.
+bool is_unresponsive(const std::string& address, Duration timeout) {
+  // Without TLS or a login, since a refusal is an answer too.
+  constexpr std::string_view kRequest = "*1\r\n$4\r\nPING\r\n";
+  Result<Socket> socket = resolve_address(address).and_then(
+      [](const SocketAddress& resolved) { return client::Connector().open_socket(resolved); });
+  if (!socket) return false;
+  const auto wait_for_event = [&](int16_t event) {
+    pollfd request{socket->get_descriptor(), event, 0};
+    return poll(&request, 1, static_cast<int>(to_milliseconds(timeout))) > 0;
+  };
+  return wait_for_event(POLLOUT) && !socket->send_bytes(kRequest).is_failed() && !wait_for_event(POLLIN);
 }
 
 // Returns why writes do not commit as `addresses` asks, or nothing if they do.
@@ -176,6 +193,20 @@ Result<monitoring::ClusterSample> LogSettings::accept_data_loss() {
     return make_error(ErrorCode::kPreconditionFailed,
                       "the primary at {} runs, and needs no log node to keep every write",
                       sample.root->primary_address);
+  }
+  const Duration probe_timeout = std::min(timeout_, kMaxRequestTimeout);
+  if (is_unresponsive(sample.root->primary_address, probe_timeout)) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the primary at {} accepts connections but does not answer, so it may acknowledge further "
+                      "writes; stop that process first",
+                      sample.root->primary_address);
+  }
+  for (const std::string& address : sample.root->generation.members) {
+    if (sample.log_nodes.at(address) || !is_unresponsive(address, timeout_)) continue;
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the log node {} accepts connections but has not answered within {}; wait until it has read its "
+                      "file, or stop that process if its disk is lost",
+                      address, format_duration(timeout_));
   }
   FSTORE_RETURN_IF_ERROR(update_root([&](Root& root) -> Status {
     if (root.generation.serial == sample.root->generation.serial) root.generation.is_loss_accepted = true;

@@ -18,8 +18,8 @@ class LogSettings {
   Result<std::vector<std::string>> set_log_nodes(const std::vector<std::string>& addresses);
   // Drops removed log nodes from the root, whether or not their disks are erased.
   Status forget_log_nodes(const std::vector<std::string>& addresses);
-  // Lets the next primary continue without the members that do not answer. Fails while a primary answers. Returns the
-  // state of the cluster before the change.
+  // Lets the next primary continue without the members that it cannot reach. Fails while the primary runs, or a member
+  // accepts connections without answering. Returns the state of the cluster before the change.
   Result<monitoring::ClusterSample> accept_data_loss();
 
  private:

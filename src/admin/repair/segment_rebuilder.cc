@@ -17,7 +17,7 @@ Task<Result<RebuiltSegments>> rebuild_segments(Transport& transport, Root root, 
   quorum::MemberLinks links(transport);
   quorum::TailRecovery recovery(links, get_generation_members(root, location));
   Result<std::vector<std::string>> batches =
-      co_await recovery.read_tail(root.floor_batch.get_index_in(root.generation), get_current_time() + timeout);
+      co_await recovery.read_tail(root.floor_batch.get_index_in(root.generation), timeout);
   FSTORE_CO_RETURN_IF_ERROR(batches);
   std::map<LogSlot, JoinedSegment> joined_segments;
   for (std::string& bytes : *batches) {

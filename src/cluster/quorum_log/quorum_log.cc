@@ -27,21 +27,22 @@ Task<Status> check_recoverable(quorum::MemberLinks& links, std::shared_ptr<const
 Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
   const Root claim = request.claim;
   const std::function<void()> on_progress = request.on_progress;
-  TaskGroup tasks;
-  std::optional<Future<std::vector<std::string>>> tail;
-  if (claim.generation.is_open()) tail = tasks.spawn(read_generation_tail(replica_, links_, claim));
+  std::optional<GenerationRecovery> recovery;
+  if (claim.generation.is_open()) recovery.emplace(replica_, links_, claim, on_progress);
   Result<LogEnd> end = co_await StoreLog::seal_earlier_terms(std::move(request));
   if (!end || !end->generation.is_open()) co_return end;
 
   // The verification of the claim may have restored a newer root.
   std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
-  if (root->term == claim.term && (!tail || !has_same_tail(claim, *root))) {
-    tail = tasks.spawn(read_generation_tail(replica_, links_, *root));
-  }
-  for (; root->term == claim.term && tail; root = replica_.roots.get_newest_root()) {
-    co_await tail->wait_until_ready(get_current_time() + kRootPollInterval);
-    if (tail->is_ready()) co_return co_await store_generation_tail(replica_, *end, tail->take_value(), on_progress);
-    std::ignore = co_await replica_.roots.read_root();
+  if (root->term == claim.term) {
+    if (!recovery || !has_same_tail(claim, *root)) recovery.emplace(replica_, links_, *root, on_progress);
+    TaskGroup tasks;
+    Future<Result<LogEnd>> new_end = tasks.spawn(recovery->store_tail(*end));
+    for (; root->term == claim.term; root = replica_.roots.get_newest_root()) {
+      co_await new_end.wait_until_ready(get_current_time() + kRootPollInterval);
+      if (new_end.is_ready()) co_return new_end.take_value();
+      std::ignore = co_await replica_.roots.read_root();
+    }
   }
   co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root->term);
 }

@@ -19,6 +19,8 @@ class MemberLink {
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // When a reply last arrived while its request was still waiting.
   [[nodiscard]] TimePoint get_reply_time() const { return reply_time_; }
+  // The received part of a reply that is still arriving.
+  [[nodiscard]] size_t get_partial_reply_bytes() const { return channel_ ? channel_->get_partial_message_bytes() : 0; }
 
   // Sends `request` at most once, with a new id, so the reply was produced after this call. Fails as soon as the
   // connection does.

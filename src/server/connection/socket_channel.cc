@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
@@ -25,6 +26,12 @@ constexpr size_t kMaxHandshakeReplyBytes = 512;
 constexpr size_t kMinOffloadedBytes = 32 * kKiB;
 
 thread_local Executor* send_executor = nullptr;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+bool is_connected(int descriptor) {
+  sockaddr_storage address{};
+  socklen_t length = sizeof address;
+  return getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &length) == 0;
+}
 
 // Sends the first of `messages`, starting at `offset`.
 Transfer send_first_buffers(Socket& socket, const auto& messages, size_t offset) {
@@ -107,7 +114,10 @@ Task<Status> SocketChannel::perform_handshake(const client::Connector& connector
   std::string first_error;
   for (size_t count = 1; count <= reply_count; ++count) {
     const Result<std::string> reply = co_await receive_reply_line(deadline);
-    if (!reply && first_error.empty()) co_return tl::unexpected(reply.error());
+    if (!reply && first_error.empty()) {
+      if (failure_ || !is_connected(socket_.get_descriptor())) co_return tl::unexpected(reply.error());
+      co_return make_error(ErrorCode::kOverloaded, "timeout while waiting for the peer, which accepts connections");
+    }
     if (!reply) break;
     if (*reply == "+OK" && count == reply_count) co_return Status();
     if (*reply != "+OK" && first_error.empty()) first_error = *reply;

@@ -38,6 +38,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   void send_message(SharedBytes message) override;
   [[nodiscard]] size_t get_unsent_bytes() const override { return unsent_bytes_; }
   Task<Result<SharedBytes>> receive_message(Duration idle_timeout) override;
+  [[nodiscard]] size_t get_partial_message_bytes() const override { return body_.size(); }
 
  private:
   class InputAwaiter;

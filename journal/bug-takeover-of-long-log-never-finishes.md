@@ -1,0 +1,21 @@
+# A takeover from log nodes did not finish with a long log or a large batch
+
+**Found by** four independent testers (models).
+
+**Symptom.** Candidates deposed each other while they read, a batch that needed over 15 s was requested again without end, and a candidate's memory rose to three or four times the log.
+
+**Cause.** The candidate read every batch since the checkpoint from all three members into one vector, with a fixed timeout for each read and without reporting progress. It joined all of them before the first upload.
+
+**Fix.**
+
+- A read lasts as long as its connection, which requests for the member's state keep alive. Received bytes count as progress in the candidate's heartbeats. Those of a repeated transfer do not.
+- A read goes to the member that delivered the last one, and to another after twice that read's duration. A hedge that watches only for silence would stay on a member that is merely slow.
+- If the first reply has only stored batches, a binary search finds the first slot that the store lacks. It uses ordinary reads, so it works with log nodes of 0.5.0.
+- Segments are joined, stored and applied in a window of 64 MiB.
+
+Storing batches before the end of the tail is known needs one new rule. An uncommitted batch in the store is visible to followers, while the old primary could still certify a lower position. So no batch is returned until so many members are sealed that it cannot.
+A segment that ends within its slot is still stored only with proof of the end.
+
+**Cost.** A hung disk on the first member delays a takeover by 100 ms. A batch that is much larger than those before it can still be sent by all three members.
+
+**Tests.** `tests/cluster/node/generation_recovery_test.cc`, `tests/faults/test_slow_log_recovery.py`, and `QuorumClientTest.NoBatchIsReturnedWhileThePrimaryCanConfirmItsTerm`.
