@@ -8,7 +8,7 @@
 **Cause.** The attempt's conditions were false only for the moment, and became true again.
 
 **Fix.** A refusal is stored under the order's id, with the same condition as the order. `check_out()` always stores it, because the open attempt may be that of another process, as after a double click.
-The shop example creates its ids itself, and stores one only after an indeterminate attempt. `save_user()` increments a version in a table of its own, which outlives the row and leaves its format alone.
+The shop example creates its ids itself, and stores one only after an indeterminate attempt. `save_user()` increments a version in the index table, which outlives the row, leaves its format alone and needs no new table.
 A router cannot drop the writes of a closed connection instead: it cannot tell that from a half-close, and a delayed packet has the same effect.
 
 **Test.** `tests/clients/test_late_commits.py`, which also takes the Python client and `Session.php` through a late commit.

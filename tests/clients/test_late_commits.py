@@ -26,7 +26,7 @@ class DelayedShop:
         cluster.add_cleanup(self.client.close)
         cluster.add_cleanup(other_client.close)
         self.other = other_client.create_session()
-        names = ["stock", "orders", "users", "user_versions", "users_by_email"]
+        names = ["stock", "orders", "users", "users_by_email"]
         self.other.create_tables(*(f"acme:{name}" for name in names))
         self.other.put("acme:stock", "kettle", "1")
         self.proxy.hold_request(b"EXEC")

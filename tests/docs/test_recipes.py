@@ -33,7 +33,7 @@ def connect(cluster, monkeypatch):
 
 def test_index_takes_ids_as_bytes_and_refuses_the_separator(cluster, connect):
     session = connect(cluster.start_primary()).create_session()
-    session.create_tables("acme:users", "acme:user_versions", "acme:users_by_email")
+    session.create_tables("acme:users", "acme:users_by_email")
     recipe = load_recipe("save_user", session=session)
     recipe["save_user"]("7", '{"email": "old@example.com"}')
     recipe["save_user"](b"7", '{"email": "new@example.com"}')
