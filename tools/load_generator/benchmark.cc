@@ -1,4 +1,5 @@
 #include "tools/load_generator/benchmark.h"
+#include "runtime/net/connect.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -210,6 +211,12 @@ class Benchmark {
   uint64_t malformed_reply_count_ = 0;  // Among the reads that the checker does not get.
 };
 
+// A node that is down gets the first address of its name.
+Result<SocketAddress> resolve_target(std::string_view address) {
+  const Result<SocketAddress> reachable = resolve_reachable_address(address, 1s);
+  return reachable ? reachable : resolve_address(address);
+}
+
 }  // namespace
 
 Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interrupted) {
@@ -225,12 +232,12 @@ Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interr
   if (!options.has_fstore_nodes()) options.roaming_session_count = 0;
   std::vector<SocketAddress> addresses;
   for (uint32_t node = 0; node < options.get_node_count(); ++node) {
-    const Result<SocketAddress> address = resolve_address(options.get_node_address(node));
+    const Result<SocketAddress> address = resolve_target(options.get_node_address(node));
     FSTORE_RETURN_IF_ERROR(address);
     addresses.push_back(*address);
   }
   for (const std::string& router : options.routers) {
-    const Result<SocketAddress> address = resolve_address(router);
+    const Result<SocketAddress> address = resolve_target(router);
     FSTORE_RETURN_IF_ERROR(address);
     addresses.push_back(*address);
     options.checker.are_reads_routed = true;

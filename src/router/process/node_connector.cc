@@ -1,9 +1,5 @@
 #include "router/process/node_connector.h"
 
-#include <poll.h>
-
-#include <cerrno>
-
 #include "router/process/socket_stream.h"
 
 namespace fstore::router {
@@ -27,18 +23,6 @@ class SocketWatcher final : private EventLoop::Watcher {
   int descriptor_;
   Signal changed_;
 };
-
-// Returns whether `socket` is connected and past its handshake.
-Result<bool> advance_connection(Socket& socket) {
-  pollfd entry{.fd = socket.get_descriptor(), .events = POLLOUT};
-  if (poll(&entry, 1, 0) <= 0) return false;
-  int error_number = 0;
-  socklen_t size = sizeof error_number;
-  getsockopt(entry.fd, SOL_SOCKET, SO_ERROR, &error_number, &size);
-  if (error_number == 0) return socket.advance_handshake();
-  return make_error(error_number == ECONNREFUSED ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "cannot connect: {}",
-                    describe_errno(error_number));
-}
 
 }  // namespace
 
@@ -69,13 +53,12 @@ Task<> NodeConnector::deliver_socket(std::string address, TimePoint deadline, Pr
 }
 
 Task<Result<Socket>> NodeConnector::open_socket(const std::string& address, TimePoint deadline) {
-  const Result<SocketAddress> resolved = co_await resolver_.look_up_address(address, deadline);
-  if (!resolved) co_return make_error(ErrorCode::kUnavailable, "{}", resolved.error().message);
+  Result<TcpConnection> connection = co_await tcp_connector_.connect(address, deadline, ErrorCode::kNotFound);
+  FSTORE_CO_RETURN_IF_ERROR(connection);
 
-  Result<Socket> socket = security_.get_connector().open_socket(*resolved);
-  FSTORE_CO_RETURN_IF_ERROR(socket);
-  for (SocketWatcher watcher(connect_loop_, socket->get_descriptor()); get_current_time() < deadline;) {
-    const Result<bool> is_established = advance_connection(*socket);
+  Socket socket = security_.get_connector().create_socket(std::move(connection->descriptor), connection->host);
+  for (SocketWatcher watcher(connect_loop_, socket.get_descriptor()); get_current_time() < deadline;) {
+    const Result<bool> is_established = socket.advance_handshake();
     FSTORE_CO_RETURN_IF_ERROR(is_established);
     if (*is_established) co_return socket;
     co_await watcher.wait_for_event(deadline);

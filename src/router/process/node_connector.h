@@ -2,12 +2,12 @@
 
 #include "router/nodes/stream.h"
 #include "runtime/base/task_group.h"
+#include "runtime/net/connect.h"
 #include "server/auth/node_security.h"
-#include "server/connection/address_resolver.h"
 
 namespace fstore::router {
 
-// Opens sockets to nodes. Lookups and TLS handshakes take milliseconds, so they run on its own threads.
+// Opens sockets to nodes. TLS handshakes take milliseconds, so they run on its own thread.
 class NodeConnector final : public StreamTransport {
  public:
   explicit NodeConnector(const NodeSecurity& security);
@@ -27,7 +27,7 @@ class NodeConnector final : public StreamTransport {
 
   const NodeSecurity& security_;
   EventLoop connect_loop_;
-  AddressResolver resolver_;
+  TcpConnector tcp_connector_;
   TaskGroup tasks_;
 };
 

@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <poll.h>
 
-#include "runtime/base/address.h"
+#include "runtime/net/connect.h"
 
 namespace fstore::client {
 namespace {
@@ -18,8 +18,9 @@ ErrorCode classify_refusal(Reply reply) {
 }  // namespace
 
 Result<BlockingClient> BlockingClient::connect(std::string_view address, Duration timeout, const Connector& connector) {
-  Result<Socket> socket =
-      resolve_address(address).and_then([&](const SocketAddress& resolved) { return connector.open_socket(resolved); });
+  Result<Socket> socket = resolve_reachable_address(address, timeout).and_then([&](const SocketAddress& resolved) {
+    return connector.open_socket(resolved);
+  });
   if (!socket) return make_error(socket.error().code, "{}: {}", address, socket.error().message);
   BlockingClient client(address, timeout, std::move(*socket));
   client.login_reply_count_ = connector.append_login(client.connection_.get_output());

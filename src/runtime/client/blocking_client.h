@@ -16,8 +16,8 @@ using InfoFields = std::map<std::string, std::string, std::less<>>;
 // A synchronous client for tools. An error reply is a reply; after a returned error, the client can only be destroyed.
 class BlockingClient {
  public:
-  // Starts to connect; a refused connection is reported by the first call, and so are a rejected certificate or
-  // password, as kPermissionDenied. `timeout` limits each period without I/O.
+  // Starts to connect; a refused connection may be reported only by the first call, and so are a rejected certificate
+  // or password, as kPermissionDenied. `timeout` limits each period without I/O.
   static Result<BlockingClient> connect(std::string_view address, Duration timeout, const Connector& connector = {});
 
   // Sends encoded `commands` as one pipeline and passes each of the `reply_count` replies to `handle_reply`.

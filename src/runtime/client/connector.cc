@@ -52,8 +52,12 @@ Result<Connector> Connector::create(const ClientOptions& options) {
 Result<Socket> Connector::open_socket(const SocketAddress& address) const {
   Result<FileDescriptor> descriptor = start_connecting(address);
   FSTORE_RETURN_IF_ERROR(descriptor);
-  Socket socket(std::move(*descriptor));
-  if (tls_context_) socket.enable_tls(*tls_context_, address.host);
+  return create_socket(std::move(*descriptor), address.host);
+}
+
+Socket Connector::create_socket(FileDescriptor descriptor, const std::string& host) const {
+  Socket socket(std::move(descriptor));
+  if (tls_context_) socket.enable_tls(*tls_context_, host);
   return socket;
 }
 

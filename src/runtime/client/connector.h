@@ -24,6 +24,8 @@ class Connector {
 
   // Like start_connecting(). With TLS, the socket transfers nothing unless the certificate is valid for `address.host`.
   [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const;
+  // The same for a `descriptor` that is connected to `host`.
+  [[nodiscard]] Socket create_socket(FileDescriptor descriptor, const std::string& host) const;
   // Appends the commands that a new connection sends first, and returns the number of their replies.
   size_t append_login(std::string& output) const;
 

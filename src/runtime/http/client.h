@@ -7,9 +7,10 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/event_loop.h"
 #include "runtime/base/task_group.h"
 #include "runtime/http/client_connection.h"
-#include "runtime/http/host_resolver.h"
+#include "runtime/net/host_resolver.h"
 #include "runtime/net/tls_context.h"
 
 namespace fstore {

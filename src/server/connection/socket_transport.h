@@ -1,8 +1,8 @@
 #pragma once
 
+#include "runtime/net/connect.h"
 #include "runtime/net/transport.h"
 #include "server/auth/node_security.h"
-#include "server/connection/address_resolver.h"
 
 namespace fstore {
 
@@ -15,7 +15,7 @@ class SocketTransport final : public Transport {
 
  private:
   const NodeSecurity* security_;
-  AddressResolver resolver_;
+  TcpConnector tcp_connector_;
 };
 
 }  // namespace fstore
