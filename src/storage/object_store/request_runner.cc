@@ -120,7 +120,7 @@ Task<> RequestRunner::run_call(Call& call) {
   for (int attempt_count = 1;; ++attempt_count) {
     if (attempt_count > 1) ++retry_count_;
     Task<Result<HttpResponse>> attempt =
-        request.expiry_time ? run_expiring_attempt(call, stall_timeout) : run_signed_attempt(call, stall_timeout);
+        request.expiry_time ? run_expiring_attempt(call, stall_timeout) : run_synced_attempt(call, stall_timeout);
     const TimePoint start_time = loop_.get_time();
     auto response = co_await attempt;
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
@@ -162,6 +162,42 @@ Task<Result<HttpResponse>> RequestRunner::run_signed_attempt(Call& call, Duratio
   options_.authorizer.authorize_request(call.request.head, call.request.body.get());
   return get_body_size(call.request) >= kMinLargeUploadBytes ? run_large_upload(call, stall_timeout)
                                                              : run_attempt(call, stall_timeout);
+}
+
+Task<Result<HttpResponse>> RequestRunner::run_synced_attempt(Call& call, Duration& stall_timeout) {
+  Result<HttpResponse> response = co_await run_signed_attempt(call, stall_timeout);
+  if (!response || !may_precede_sync(call.request.head, *response)) co_return response;
+  // After a failed condition, the object may be that of an earlier attempt, or one that the store cannot read.
+  call.is_put_applied = call.is_put_applied || response->status == 200;
+  const Status sync = co_await sync_object(call, stall_timeout);
+  if (call.is_put_applied) FSTORE_CO_RETURN_IF_ERROR(sync);
+  co_return response;
+}
+
+// MinIO renames an object into place, and replies without syncing the directory. It does sync a change of the object's
+// tags, on the same drives, which commits the earlier rename in the journal of ext4 and XFS.
+Task<Status> RequestRunner::sync_object(const Call& put, Duration& stall_timeout) {
+  TypedCall<void> call(nullptr);
+  call.request = {.head = {.method = "PUT",
+                           .path = put.request.head.path,
+                           .query = {{"tagging", ""}},
+                           .headers = {{"host", std::string(get_field(put.request.head.headers, "host"))}}},
+                  .body = share_bytes("<Tagging><TagSet></TagSet></Tagging>"),
+                  .max_response_size = put.request.max_response_size};
+  call.deadline = std::max(put.deadline, loop_.get_time() + stall_timeout);
+  call.max_deadline = put.max_deadline;
+  const Result<HttpResponse> response = co_await run_signed_attempt(call, stall_timeout);
+  const Status status = response.and_then(parse_tagging_response);
+  if (status) co_return status;
+  if (status.error().code != ErrorCode::kPermissionDenied || rejects_credentials(*response))
+    co_return make_error(ErrorCode::kUnavailable, "syncing the object: {}", status.error().message);
+  if (!std::exchange(has_warned_about_tagging_, true)) {
+    spdlog::warn(
+        "MinIO can lose its last objects in a power loss: grant s3:PutObjectTagging, with which fstore syncs "
+        "them, or mount its drives with dirsync; {}",
+        status.error().message);
+  }
+  co_return Status();
 }
 
 // The signed expiry follows from the caller's, not from the time of signing, so no pause of the process prolongs it.

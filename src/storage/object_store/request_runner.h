@@ -89,6 +89,7 @@ class RequestRunner {
     S3Request request;
     TimePoint deadline;
     TimePoint max_deadline;
+    bool is_put_applied = false;
   };
 
   template <typename T>
@@ -116,7 +117,11 @@ class RequestRunner {
   Task<> run_call(Call& call);
   // Signs the request, and runs one attempt of it.
   Task<Result<HttpResponse>> run_signed_attempt(Call& call, Duration& stall_timeout);
-  // Replaces that for a request with an `expiry_time`.
+  // The same, followed by sync_object() if the store needs that.
+  Task<Result<HttpResponse>> run_synced_attempt(Call& call, Duration& stall_timeout);
+  // Makes the object of a PUT durable on MinIO. Fails only if that may succeed later.
+  Task<Status> sync_object(const Call& put, Duration& stall_timeout);
+  // Replaces run_signed_attempt() for a request with an `expiry_time`.
   Task<Result<HttpResponse>> run_expiring_attempt(Call& call, Duration& stall_timeout);
   // `stall_timeout` is doubled if the attempt exceeds it. Time with progress does not count towards the call's
   // deadline.
@@ -160,6 +165,7 @@ class RequestRunner {
   TimePoint upload_success_time_ = kDistantPast;
   TimePoint slow_upload_time_ = kDistantPast;
   bool has_warned_about_presigning_ = false;
+  bool has_warned_about_tagging_ = false;
   std::deque<std::unique_ptr<Call>> queue_;
   TaskGroup workers_;
 };

@@ -173,6 +173,20 @@ Status parse_delete_response(const HttpResponse& response) {
   return tl::unexpected(error);
 }
 
+Status parse_tagging_response(const HttpResponse& response) {
+  // 405 is the reply for a delete marker.
+  if (response.status == 200 || response.status == 405) return {};
+  const Error error = parse_error(response).error;
+  return error.code == ErrorCode::kNotFound ? Status() : tl::unexpected(error);
+}
+
+bool may_precede_sync(const HttpRequestHead& request, const HttpResponse& response) {
+  return request.method == "PUT" &&
+         (request.headers.contains("if-match") || request.headers.contains("if-none-match")) &&
+         (response.status == 200 || response.status == 412) &&
+         get_field(response.headers, "server").starts_with("MinIO");
+}
+
 Result<bool> parse_versioning_response(const HttpResponse& response) {
   if (response.status != 200) {
     const auto [s3_code, error] = parse_error(response);

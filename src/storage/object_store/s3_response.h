@@ -16,6 +16,8 @@ Result<std::string> parse_put_response(const HttpResponse& response, bool has_if
 // Removes `key_prefix` from the keys.
 Result<ObjectListing> parse_list_response(const HttpResponse& response, std::string_view key_prefix);
 Status parse_delete_response(const HttpResponse& response);
+// An object that has been deleted is no error.
+Status parse_tagging_response(const HttpResponse& response);
 // Returns true if versioning is enabled or suspended.
 Result<bool> parse_versioning_response(const HttpResponse& response);
 // Removes `key_prefix` from the keys, except from that of the marker.
@@ -28,6 +30,8 @@ bool reports_expired_request(const HttpResponse& response);
 bool may_reject_presigning(const HttpResponse& response);
 // True if the credentials are unknown or expired, and false if they only lack a right.
 bool rejects_credentials(const HttpResponse& response);
+// True if `request` is a conditional PUT, and its object exists but may not be durable yet.
+bool may_precede_sync(const HttpRequestHead& request, const HttpResponse& response);
 bool reports_missing_bucket(const HttpResponse& response);
 
 }  // namespace fstore
