@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "engine/prewarm/hot_set.h"
+#include "storage/format/purge_deadlines.h"
 #include "storage/log/log_objects.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_nodes.h"
@@ -31,6 +32,7 @@ bool may_be_collected(const std::string& key, const Root& root) {
 Status check_content(const std::string& key, std::string_view bytes, const Root& root, ShardCounts& recorded_catalogs) {
   if (key == kNodesKey || key == kNodesBackupKey)
     return decode_object<StoredNodes>(bytes).map([](const StoredNodes&) {});
+  if (key == kPurgeDeadlinesKey) return decode_object<PurgeDeadlines>(bytes).map([](const PurgeDeadlines&) {});
   if (key.starts_with(kHotSetKeyPrefix)) return decode_object<HotSet>(bytes).map([](const HotSet&) {});
   if (key.starts_with(kHistoryKeyPrefix)) return decode_object<HeldPackList>(bytes).map([](const HeldPackList&) {});
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
@@ -54,8 +56,8 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
     findings.byte_count += bytes->size();
     return check_content(key, *bytes, root, recorded_catalogs);
   });
-  const bool is_optional =
-      key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey || key.starts_with(kHotSetKeyPrefix);
+  const bool is_optional = key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey ||
+                           key == kPurgeDeadlinesKey || key.starts_with(kHotSetKeyPrefix);
   if (is_optional && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
   ++findings.object_count;
   co_return findings.record_check(key, status);
@@ -64,7 +66,8 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
 Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findings& findings) {
   Result<ShardCounts> catalogs = co_await list_full_catalogs(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalogs);
-  std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey), std::string(kNodesBackupKey)};
+  std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey), std::string(kNodesBackupKey),
+                                std::string(kPurgeDeadlinesKey)};
   const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
   FSTORE_CO_RETURN_IF_ERROR(hot_sets);
   for (const auto& [key, size] : *hot_sets) {

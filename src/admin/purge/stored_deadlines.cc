@@ -1,8 +1,8 @@
 #include "admin/purge/stored_deadlines.h"
 
-#include "storage/format/purge_deadlines.h"
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/object_update.h"
+#include "storage/metadata/stored_purges.h"
 
 namespace fstore::purge {
 
@@ -31,14 +31,24 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
     return deadline.clean_checkpoint_id <= root.get_oldest_checkpoint().id;
   });
   deadlines.entries.push_back({summary.first_checkpoint, summary.clean_checkpoint_id, start_time_ms, summary.scope});
+  if (has_error_code(stored, ErrorCode::kCorrupt)) {
+    const Result<PurgeDeadlines> estimate = co_await estimate_purge_deadlines(store, root);
+    FSTORE_CO_RETURN_IF_ERROR(estimate);
+    std::ranges::copy_if(estimate->entries, std::back_inserter(deadlines.entries), [&](const PurgeDeadline& deadline) {
+      return deadline.clean_checkpoint_id < summary.clean_checkpoint_id;
+    });
+    // It follows this purge's entry, which read_last_purge() therefore prefers.
+    PurgeDeadline& earlier_purges = deadlines.entries.emplace_back(make_purge_of_all_tables(root.checkpoint));
+    earlier_purges.clean_checkpoint_id = summary.clean_checkpoint_id;
+    earlier_purges.start_time_ms = start_time_ms;
+  }
   request.body = share_bytes(encode_object(deadlines));
   FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
   co_return std::chrono::milliseconds(kStoreTimeResolutionMs + delay_ms);
 }
 
 Task<Result<std::optional<RewriteSummary>>> read_last_purge(ObjectStore& store) {
-  const Result<PurgeDeadlines> deadlines =
-      co_await read_object<PurgeDeadlines>(store, {std::string(kPurgeDeadlinesKey)});
+  const Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store);
   if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return std::nullopt;
   FSTORE_CO_RETURN_IF_ERROR(deadlines);
   if (deadlines->entries.empty()) co_return std::nullopt;

@@ -1,6 +1,9 @@
 #include "engine/feed/purge_check.h"
 
-#include "storage/metadata/stored_objects.h"
+#include <spdlog/spdlog.h>
+
+#include "storage/metadata/object_update.h"
+#include "storage/metadata/stored_purges.h"
 
 namespace fstore {
 namespace {
@@ -45,15 +48,35 @@ Task<Result<std::optional<Position>>> PurgeCheck::find_purge(const FeedBatch& ba
 
 Task<> PurgeCheck::read_purges() {
   const TimePoint start_time = get_current_time();
-  Result<PurgeDeadlines> purges =
-      co_await read_object<PurgeDeadlines>(store_, {std::string(kPurgeDeadlinesKey), {}, Priority::kRead});
-  // An object that was found before is not deleted, so a false "not found" reveals nothing.
+  Result<PurgeDeadlines> purges = co_await read_purge_deadlines(store_, Priority::kRead);
   if (has_error_code(purges, ErrorCode::kNotFound)) purges = purges_;
+  if (has_error_code(purges, ErrorCode::kCorrupt)) {
+    purges = co_await replace_damaged_purges();
+  } else if (purges) {
+    damaged_etag_.reset();
+  }
   read_status_ = purges.map([&](const PurgeDeadlines& stored) {
     purges_ = stored;
     read_time_ = start_time;
   });
   read_finished_.notify_all();
+}
+
+// The replacement does not advance with the checkpoints, so a consumer that has loaded its tables again can continue.
+Task<Result<PurgeDeadlines>> PurgeCheck::replace_damaged_purges() {
+  const auto is_intact = [](std::string_view body) { return decode_object<PurgeDeadlines>(body).has_value(); };
+  const Result<std::string> etag =
+      co_await read_damaged_object_etag(store_, std::string(kPurgeDeadlinesKey), is_intact);
+  FSTORE_CO_RETURN_IF_ERROR(etag);
+  if (*etag == damaged_etag_) co_return purges_;
+  const Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kRead});
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  damaged_etag_ = *etag;
+  spdlog::warn(
+      "object '{}' is damaged, so the feed takes all changes up to position {} for purged; the next fstore purge "
+      "replaces it",
+      kPurgeDeadlinesKey, root->checkpoint.point.position);
+  co_return PurgeDeadlines{{make_purge_of_all_tables(root->checkpoint)}};
 }
 
 }  // namespace fstore

@@ -25,11 +25,13 @@ class PurgeCheck {
 
  private:
   Task<> read_purges();
+  Task<Result<PurgeDeadlines>> replace_damaged_purges();
 
   ObjectStore& store_;
   PurgeDeadlines purges_;
-  Status read_status_;                  // Of the last read.
-  TimePoint read_time_ = kDistantPast;  // When the last successful read started.
+  std::optional<std::string> damaged_etag_;  // Of the object that `purges_` replaces.
+  Status read_status_;                       // Of the last read.
+  TimePoint read_time_ = kDistantPast;       // When the last successful read started.
   Signal read_finished_;
   TaskGroup read_task_;
 };

@@ -4,27 +4,9 @@
 
 #include "runtime/base/backoff.h"
 #include "storage/metadata/history_policy.h"
-#include "storage/metadata/stored_objects.h"
+#include "storage/metadata/stored_purges.h"
 
 namespace fstore {
-namespace {
-
-// Replaces a damaged object by the latest deadline that it can have held: that of a purge at its modification time.
-Task<Result<PurgeDeadlines>> estimate_deadlines(ObjectStore& store, const Root& root) {
-  const Result<StoredObject> stored = co_await store.get_object({std::string(kPurgeDeadlinesKey)});
-  FSTORE_CO_RETURN_IF_ERROR(stored);
-  const std::optional<uint64_t> modification_time_ms = stored->modification_time_ms;
-  PurgeDeadlines deadlines;
-  if (!modification_time_ms) co_return deadlines;
-  const uint64_t start_time_ms = *modification_time_ms + kStoreTimeResolutionMs;
-  const auto next = std::ranges::find_if(root.history.checkpoints,
-                                         [&](const KeptCheckpoint& kept) { return kept.time_ms >= start_time_ms; });
-  const Checkpoint& clean = next != root.history.checkpoints.end() ? next->checkpoint : root.checkpoint;
-  deadlines.entries.push_back({clean, clean.id, start_time_ms});
-  co_return deadlines;
-}
-
-}  // namespace
 
 PurgeDeadlineTracker::PurgeDeadlineTracker(ObjectStore& store, const Root& root, TimeSource time_source)
     : store_(store) {
@@ -50,13 +32,13 @@ uint64_t PurgeDeadlineTracker::find_newest_checkpoint(const DatabaseHistory& his
 
 Task<> PurgeDeadlineTracker::load_deadlines(Root root, TimeSource time_source) {
   for (Backoff backoff(1s, 1min);; co_await backoff.sleep()) {
-    Result<PurgeDeadlines> deadlines = co_await read_object<PurgeDeadlines>(store_, {std::string(kPurgeDeadlinesKey)});
+    Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store_);
     if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return;
     // The damage may be in transit, so the reads continue.
     const bool is_damaged = has_error_code(deadlines, ErrorCode::kCorrupt);
     if (is_damaged) {
       spdlog::warn("estimating the deadlines of purges: {}", deadlines.error().message);
-      deadlines = co_await estimate_deadlines(store_, root);
+      deadlines = co_await estimate_purge_deadlines(store_, root);
     }
     Status status = deadlines.map([](const PurgeDeadlines&) {});
     if (status) status = co_await set_deadlines(*deadlines, time_source);

@@ -1,0 +1,18 @@
+# The feed returned purged rows after a fault of the object `purges`
+
+**Found by** an independent tester (a model) of a shop application.
+
+**Symptom.** After one false "not found" for `purges`, `LOG.READ` returned purged values for a second. A damaged `purges` refused every consumer that was behind, no tool reported it,
+and the next purge replaced it with only its own entry, which exposed the rows of the earlier ones.
+
+**Cause.** Three readers each had their own rule for a missing or damaged object, and took it for an empty or an unchanged one.
+
+**Fix.** `read_purge_deadlines()` accepts "not found" only if a listing confirms it. A damaged object counts as a purge of all tables: in the feed at the checkpoint at which the node first finds
+the damage, and in the next purge at that purge's checkpoint. `fstore inspect --verify` checks the object.
+
+The object's modification time would give an earlier position, and so expire fewer cursors. But it compares the store's clock with the primary's, and an error there would expose rows.
+Creating the object with the database would save the listing, but not for existing databases.
+
+**Cost.** Until a database's first purge, a node whose consumers read changes from before its checkpoint makes up to two listings a second. While the object is damaged, each node that starts expires the cursors that are behind.
+
+**Test.** `tests/faults/test_purged_changes.py`.

@@ -1,0 +1,48 @@
+"""The feed returns no purged row when the store misreports or damages the object `purges`."""
+
+import pytest
+
+from harness.client import ErrorReply, get_error_code
+from harness.repair import damage_object
+from harness.transfer import run_command, run_successfully
+
+FALSE_NOT_FOUND = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"], "key_contains": "purges"}
+
+
+@pytest.fixture
+def cursor(cluster):
+    """The position before a purged row of the tenant `acme`."""
+    writer = cluster.start_primary(create_history="24h", retention="2s", snapshot_timeout="1s").connect()
+    position = writer.write("TABLE.CREATE", "acme:customers", "globex:customers")
+    writer.write("ROW.PUT", "acme:customers", "7", "personal data")
+    writer.write("ROW.DEL", "acme:customers", "7")
+    run_successfully(cluster, "purge", prefix="acme:")
+    return position
+
+
+def read_changes(cluster, cursor, prefix="acme:"):
+    return cluster.nodes[0].connect().call("LOG.READ", cursor, "PREFIX", prefix, "WAIT", 30_000)
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize(("count", "expected_code"), [(1, "EXPIRED"), (1000, "UNAVAILABLE")])
+def test_false_not_found(cluster, cursor, count, expected_code):
+    cluster.page_store.set_faults(FALSE_NOT_FOUND | {"count": count})
+    assert get_error_code(read_changes(cluster, cursor)) == expected_code
+
+
+def test_damage_is_reported_and_stops_no_later_cursor(cluster, cursor):
+    damage_object(cluster, *cluster.store.list_objects("purges"))
+    assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
+    [primary] = cluster.nodes
+    position = primary.connect().write("ROW.PUT", "globex:customers", "1", "after the purge")
+    primary.wait_for_checkpoint(position)
+    assert not isinstance(reply := read_changes(cluster, position - 1, "globex:"), ErrorReply), reply
+    assert "damaged: purges" in run_command(cluster, "inspect", verify=True).stdout
+
+
+def test_next_purge_replaces_the_damaged_object(cluster, cursor):
+    damage_object(cluster, *cluster.store.list_objects("purges"))
+    run_successfully(cluster, "purge", prefix="globex:")
+    assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
+    run_successfully(cluster, "inspect", verify=True)
