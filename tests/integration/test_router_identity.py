@@ -1,9 +1,14 @@
 """Which database and which checkpoint the replies of a router name."""
 
+from contextlib import closing
+
 from test_identity import format_url
 
 from harness.client import WAIT
+from harness.cluster import Cluster
 from harness.router import spawn_router, start_router
+from harness.security import wait_for_log
+from harness.transfer import read_objects
 from harness.waiting import wait_until
 
 
@@ -17,6 +22,29 @@ def test_all_threads_use_the_database_of_most_seeds(cluster):
         for client in [router.connect() for _ in range(8)]:
             assert wait_until(lambda c=client: c.get_info()["database_id"], "the thread has a database") == expected_id
         router.kill()
+
+
+def test_refuses_a_duplicate_that_replaces_its_only_seed(cluster, tmp_path):
+    """With the same bucket and prefix, the duplicate has the database id of the original."""
+    cluster.uses_log_nodes = False
+    original = cluster.start_primary()
+    router = start_router(cluster)
+    client = router.connect()
+    original.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
+    (tmp_path / "other").mkdir()
+    with closing(Cluster(cluster.binary, tmp_path / "other")) as other:
+        store = other.start_store()
+        for key, body in read_objects(cluster).items():
+            store.put_object(key, body)
+        client.write("ROW.PUT", "orders", "1001", "paid")
+        original.kill()
+        duplicate = other.spawn_node("primary", listen=original.address)
+        duplicate.port = original.port
+        duplicate.wait_until_primary()
+        router.connect().expect_error("UNAVAILABLE", "ROW.GET", "orders", "1001", "WAIT", 2000)
+        wait_for_log(router, "no verified node has had its --store")
+    original.restart()
+    assert router.connect().read("ROW.GET", "orders", "1001", *WAIT).result == b"paid"
 
 
 def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):

@@ -136,7 +136,9 @@ void NodeDirectory::revoke_untrusted_nodes() {
 std::string NodeDirectory::describe_distrust(const NodeReport& report) const {
   const std::string database_id = trust_.get_database_id();
   if (report.database_id == database_id || report.term == 0) {
-    return "no verified node has proven that it uses the same store";
+    return trust_.has_foreign_store(report) ? "no verified node has had its --store, or proven that it uses the same "
+                                              "store; restart the router if the store has moved"
+                                            : "no verified node has proven that it uses the same store";
   }
   if (!database_id.empty()) return "it belongs to another database";
   return fmt::format("it belongs to the database {}, and as many seeds to another; correct --nodes",

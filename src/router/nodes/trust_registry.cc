@@ -28,6 +28,7 @@ bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain
     chain_started.notify_all();
   }
   database_id_ = report.database_id;
+  if (has_known_primary_ && report.store_id != 0) store_ids_.insert(report.store_id);
   if (report.term > term_ || (report.term == term_ && claim_id_ == 0)) claim_id_ = report.claim_id;
   term_ = std::max(term_, report.term);
   if (report.is_primary && report.term == term_) primary_id_ = report.node_id;
@@ -73,6 +74,11 @@ bool TrustRegistry::is_trusted(const NodeReport& report) const {
   return is_linked(report);
 }
 
+bool TrustRegistry::has_foreign_store(const NodeReport& report) const {
+  const MutexLock lock(mutex_);
+  return is_store_foreign(report.store_id);
+}
+
 std::string TrustRegistry::get_database_id() const {
   const MutexLock lock(mutex_);
   return database_id_;
@@ -91,6 +97,7 @@ bool TrustRegistry::can_start_chain(const NodeReport& report) const {
   if (report.term < std::max<Term>(term_, 1) || (!database_id_.empty() && report.database_id != database_id_)) {
     return false;
   }
+  if (is_store_foreign(report.store_id)) return false;
   const TimePoint now = get_current_time();
   const TimePoint min_time = now - kVerificationLifetime;
   const auto primary = processes_.find(primary_id_);
