@@ -58,6 +58,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   double weight = 1;      // Falls while the node is late more often than others.
   double max_weight = 1;  // Rises with the time for which the process has been healthy.
   TimePoint penalty_time = kDistantPast;
+  TimePoint timely_proof_time = kDistantPast;  // When it last answered a read of LatencyClass::kProof in time.
   size_t assigned_count = 0;  // Recent reads of which it was the first choice, whether it got them or not.
   ClassDurations latencies = kInitialLatencies;  // Estimates of the 95th percentile.
 

@@ -248,11 +248,20 @@ Backend* Balancer::find_alternative(Affinity affinity, BackendMask excluded, Pos
   return best;
 }
 
-void Balancer::record_latency(Backend& node, LatencyClass type, Duration latency) const {
+void Balancer::record_latency(Backend& node, LatencyClass type, Duration latency, TimePoint now) const {
   // The steps cancel out when one sample in 20 is above the estimate.
   Duration& estimate = node.latencies[static_cast<size_t>(type)];
   estimate = std::max(kMinLatency, latency > estimate ? estimate + estimate / 10 : estimate - estimate / 200);
-  if (latency < get_hedge_delay(type)) scale_weight(node, kTimelyFactor);
+  if (latency < get_hedge_delay(type)) {
+    scale_weight(node, kTimelyFactor);
+    if (type == LatencyClass::kProof) node.timely_proof_time = now;
+    return;
+  }
+  // The store or the primary can delay the proofs of all nodes. So a late one counts only if another was not late.
+  const auto had_proof = [&](const Backend* other) {
+    return other != &node && other->rank == node.rank && other->timely_proof_time > now - latency;
+  };
+  if (type == LatencyClass::kProof && std::ranges::any_of(usable_, had_proof)) penalize_node(node);
 }
 
 void Balancer::penalize_node(Backend& node) const {

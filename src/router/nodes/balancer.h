@@ -48,7 +48,7 @@ class Balancer {
   [[nodiscard]] bool is_overloaded(const Backend& node, size_t ignored_count = 0) const;
 
   [[nodiscard]] Duration get_hedge_delay(LatencyClass type) const { return hedge_delays_[static_cast<size_t>(type)]; }
-  void record_latency(Backend& node, LatencyClass type, Duration latency) const;
+  void record_latency(Backend& node, LatencyClass type, Duration latency, TimePoint now) const;
   // For a read that is late, refused or lost.
   void penalize_node(Backend& node) const;
   static void record_probe(Backend& node);

@@ -116,7 +116,8 @@ void Upstream::close() {
   owner_ = nullptr;
   // The attempt has taken at least this long, and the estimate must not depend on the quick ones alone.
   if (is_late_ && !attempts_.empty() && is_timed(attempts_.front()) && was_connected()) {
-    pool_.balancer_.record_latency(node_, attempts_.front().latency_class, pool_.get_time() - start_time_);
+    pool_.balancer_.record_latency(node_, attempts_.front().latency_class, pool_.get_time() - start_time_,
+                                   pool_.get_time());
   }
   node_.outstanding_count -= static_cast<size_t>(std::ranges::count_if(attempts_, is_timed));
   attempts_.clear();
@@ -190,7 +191,8 @@ void Upstream::finish_attempt(std::string_view reply) {
   if (is_timed(attempt)) {
     --node_.outstanding_count;
     node_.limit.count_reply();
-    if (!is_error_reply_ && latency > 0s) pool_.balancer_.record_latency(node_, attempt.latency_class, latency);
+    if (!is_error_reply_ && latency > 0s)
+      pool_.balancer_.record_latency(node_, attempt.latency_class, latency, receive_time_);
     if (!is_error_reply_ && attempt.latency_class <= LatencyClass::kSmall && !was_held_back_) {
       const Duration delay = get_delay(attempt) - 2 * pool_.turn_duration_;
       node_.limit.record_delay(link_.is_saturated_ ? delay : 0s, node_.outstanding_count, receive_time_);

@@ -69,7 +69,7 @@ class RouterBalancingTest : public RouterTest {
   void send_read(size_t client_index) {
     Client& client = clients_[client_index % clients_.size()];
     client.send_times.push_back(executor_.get_time());
-    client.peer->send_bytes(fmt::format("ROW.GET {} k AFTER 0\n", draw_table_()));
+    client.peer->send_bytes(fmt::format("ROW.GET {} k {}\n", draw_table_(), read_option_));
   }
 
   // Each node serves its reads in order. The followers together serve `ratio` times the clients' rate.
@@ -101,6 +101,7 @@ class RouterBalancingTest : public RouterTest {
 
   Duration read_interval_ = kReadInterval;
   size_t client_count_ = 200;
+  std::string read_option_ = "AFTER 0";
   std::mt19937_64 random_{1};
   FakeNode& victim_ = nodes_[1];
   std::function<std::string()> draw_table_ = [this] { return fmt::format("t{}", random_() % kTableCount); };
@@ -376,6 +377,34 @@ TEST_F(RouterBalancingTest, SlowFollowerIsHedgedAndThenAvoided) {
   EXPECT_LT(outcome.latencies.back(), 2ms);
   EXPECT_LT(outcome.attempt_counts[&victim_], 100);
   EXPECT_EQ(get_context().counters.ejections.get_value(), 0);
+}
+
+TEST_F(RouterBalancingTest, FollowerWithSlowProofsIsAvoided) {
+  read_option_ = "LATEST";
+  start_clients();
+  get_latency_ = [&](const FakeNode& node) { return &node == &victim_ ? 200ms : kUsualLatency; };
+  Outcome outcome = run_reads(2s, [] {}, 1s);
+  EXPECT_LT(outcome.attempt_counts[&victim_], 100);
+}
+
+TEST_F(RouterBalancingTest, SlowProofsOfAllFollowersLowerNoWeight) {
+  read_option_ = "LATEST";
+  start_clients();
+  get_latency_ = [](const FakeNode&) { return 200ms; };
+  run_reads(100ms);
+  for (const auto& node : get_context().directory.get_backends()) EXPECT_GT(node->weight, 0.5);
+}
+
+TEST_F(RouterBalancingTest, FewSteadyPipelinesOnOneFollowerDoNotThrottleEachOther) {
+  client_count_ = 2;
+  read_interval_ = 500us;
+  read_option_ = "LATEST";
+  draw_table_ = [] { return "t"; };
+  get_latency_ = [](const FakeNode&) { return 45ms; };
+  start_clients();
+  const Outcome outcome = run_reads(10s);
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LT(outcome.get_p99(), 150ms);
 }
 
 TEST_F(RouterBalancingTest, RefusalsOfOneFollowerFailNoRead) {

@@ -267,6 +267,15 @@ TEST_F(RouterTimingTest, ContinuesAWaitThatANodeHasShortened) {
   EXPECT_EQ(take_request().text, "ROW.GET t k AFTER 11 WAIT 29000");
 }
 
+TEST_F(RouterTimingTest, LogCommandsWaitOnce) {
+  for (const std::string_view name : {"LOG.READ", "LOG.WAIT"}) {
+    send_commands(fmt::format("{} 99 WAIT 5000", name));
+    run_for(5s);
+    send_reply(take_request(), "-BEHIND\r\n");
+    EXPECT_EQ(take_replies(), "-BEHIND\r\n");
+  }
+}
+
 TEST_F(RouterTimingTest, PipelineWaitsOnceForEachCause) {
   send_commands("ROW.GET t a AFTER 99 WAIT 200\nROW.PUT t k v\nROW.GET t b LATEST WAIT 200");
   run_for(200ms);
