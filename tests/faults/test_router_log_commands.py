@@ -2,8 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.client import Client, get_error_code
+from harness.client import WAIT, Client, get_error_code
 from harness.router import start_router
+from harness.store import BUCKET, PREFIX
 from harness.waiting import wait_until
 
 
@@ -29,3 +30,22 @@ def test_routed_consumers_leave_a_follower_without_the_store(cluster):
 
     with ThreadPoolExecutor(len(prefixes)) as executor:
         assert list(executor.map(read_first_position, prefixes)) == positions
+
+
+def test_recovering_node_reports_no_stored_position(cluster):
+    """Its checkpoint is below the position that it has reported before its restart."""
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    follower = cluster.start_follower(use_proxies=True)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    position = follower.connect().write("LOG.WAIT", writer.write("ROW.PUT", "orders", "key", "value"), *WAIT)
+    primary.kill()
+    follower.kill()
+    follower.store_proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/log/", 503)
+    follower.restart()
+    follower.wait_for_info(role="follower")
+    client = follower.connect()
+    client.expect_error("LOADING", "LOG.WAIT", position)
+    client.expect_error("LOADING", "LOG.WAIT", 0, "WAIT", 0)
+    follower.store_proxy.heal()
+    assert client.write("LOG.WAIT", position, *WAIT) >= position

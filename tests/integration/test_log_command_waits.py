@@ -13,7 +13,7 @@ MIB = 1 << 20
 HOUR_MS = 3_600_000
 
 
-@pytest.fixture(params=["router"])
+@pytest.fixture(params=["node", "router"])
 def start_server(request, cluster):
     """Returns the server to which clients connect, and the last position."""
 

@@ -256,7 +256,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
     return execute_subscriber_command(request);
   if (command == CommandId::kPurge) return start_operation(complete_purge(parse_purge_command(request.arguments)));
   if (command == CommandId::kLogWait)
-    return start_operation(complete_log_wait(parse_log_wait_command(request.arguments)));
+    return start_operation(complete_log_wait(parse_log_wait_command(request.arguments), request.read.arrival_time));
   if (command == CommandId::kLogRead) return execute_log_read(request.arguments);
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
@@ -299,8 +299,6 @@ Wait CommandExecutor::execute_link(Arguments arguments) {
   } else {
     link_request_ =
         std::make_unique<LinkRequest>(*reader_index, std::min<uint64_t>(*window_bytes, kMaxWindowBytes), client_entry_);
-    const Permissions& permissions = login_.get_permissions();
-    link_request_->may_report = permissions.has_right(Right::kMonitor) || permissions.has_right(Right::kReplicate);
     final_state_ = SessionState::kLinking;
     get_reply_writer().write_status("OK");
   }
@@ -398,13 +396,10 @@ Task<> CommandExecutor::complete_diagnostic_command(Task<DiagnosticReply> comman
   if (reply.closes_connection) final_state_ = SessionState::kClosed;
 }
 
-Task<> CommandExecutor::complete_log_wait(Result<LogWaitRequest> request) {
+Task<> CommandExecutor::complete_log_wait(Result<LogWaitRequest> request, TimePoint arrival_time) {
   if (!request) co_return reject_request(request.error().message);
-  const Result<Position> position = co_await wait_for_stored_position(worker_.reads.engine, *request);
-  if (!position) co_return reject_request(position.error().message, "DIVERGED");
-  if (*position >= request->position) co_return get_reply_writer().write_integer(*position);
-  reject_request(fmt::format("the store has the log up to position {}, not {}", *position, request->position),
-                 "BEHIND");
+  const auto position = co_await log_waiter_.wait_for_position(*request, arrival_time);
+  position ? get_reply_writer().write_integer(*position) : get_reply_writer().write_error(position.error());
 }
 
 Task<> CommandExecutor::complete_promotion() {

@@ -25,7 +25,6 @@ struct LinkRequest {
   size_t reader_index = 0;  // Modulo the number of readers.
   size_t max_window_bytes = 0;
   std::shared_ptr<ClientEntry> client;
-  bool may_report = false;  // The user has a right that routers need.
 };
 
 // Authorizes and executes the requests of one session, and appends their replies in order. Only writes overlap: a write
@@ -103,7 +102,7 @@ class CommandExecutor {
 
   Task<> complete_login(LoginRequest request);
   Task<> complete_diagnostic_command(Task<DiagnosticReply> command);
-  Task<> complete_log_wait(Result<LogWaitRequest> request);
+  Task<> complete_log_wait(Result<LogWaitRequest> request, TimePoint arrival_time);
   Task<> complete_promotion();
   Task<> complete_purge(Result<PurgeRequest> request);
   Task<> complete_challenge(Challenge challenge);
@@ -129,6 +128,7 @@ class CommandExecutor {
   std::shared_ptr<ClientEntry> client_entry_;
   SessionReader reader_;
   SessionWriter writer_;
+  LogWaiter log_waiter_{worker_, reader_.get_session()};
   DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.
   std::optional<Task<>> operation_;                // For Wait::kOperation.
   Callback on_change_;

@@ -8,7 +8,8 @@
 
 namespace fstore {
 
-class Engine;
+class ReadSession;
+struct SessionWorker;
 
 struct LogWaitRequest {
   Position position = 0;
@@ -16,8 +17,30 @@ struct LogWaitRequest {
 };
 
 Result<LogWaitRequest> parse_log_wait_command(Arguments arguments);
-// Returns the highest applied position that is known to be in the store. It is lower than requested only after the
-// timeout. Fails if the log has skipped the requested position.
-Task<Result<Position>> wait_for_stored_position(const Engine& engine, LogWaitRequest request);
+
+// Executes the LOG.WAIT requests of one session. As for reads, the end of the input shortens WAIT, and the time behind
+// a refused request counts toward it.
+class LogWaiter {
+ public:
+  LogWaiter(SessionWorker& worker, ReadSession& reads) : worker_(worker), reads_(reads) {}
+
+  // Returns the highest applied position that is known to be in the store, or the text of an error reply.
+  Task<tl::expected<Position, std::string>> wait_for_position(LogWaitRequest request, TimePoint arrival_time);
+
+ private:
+  struct Outcome {
+    std::optional<Refusal> refusal;
+    Position position = 0;
+  };
+
+  [[nodiscard]] Outcome check_position(Position position) const;
+  [[nodiscard]] std::string describe_refusal(Outcome outcome, Position position) const;
+
+  SessionWorker& worker_;
+  ReadSession& reads_;
+  // Of the last wait that timed out.
+  TimePoint failure_start_time_ = kDistantPast;
+  TimePoint failure_end_time_ = kDistantPast;
+};
 
 }  // namespace fstore
