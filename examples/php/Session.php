@@ -106,7 +106,9 @@ final class Session
     private function executeCommands(array ...$commands): array
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
+        $database = 0;
         try {
+            $database = (int) $this->redis->getDbNum();
             $this->checkConnection();
             // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
             // timeout for the rest of a value.
@@ -129,8 +131,25 @@ final class Session
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
             // Only here, because close() first reconnects if the connection is closed, which can throw.
             if ($this->needsClose) {
-                $this->redis->close();
+                $this->resetConnection($database);
             }
+        }
+    }
+
+    /** After close(), phpredis reconnects without SELECT, so string commands would use the keys of database 0. */
+    private function resetConnection(int $database): void
+    {
+        $this->redis->close();
+        try {
+            if ($database === 0 || $this->redis->select($database)) {
+                return;
+            }
+        } catch (RedisException) {
+        }
+        try {
+            // After a failed connect(), every command throws until the application connects again.
+            $this->redis->connect('/dev/null');
+        } catch (RedisException) {
         }
     }
 

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -261,6 +261,24 @@ def test_discovery_skips_a_paused_sentinel(cluster, driver_command):
     first.pause()
     second.wait_until_primary()
     assert start_driver(cluster, driver_command, "sentinel", first, second).wait_for_success(INCREMENT)[1] == 1
+
+
+@pytest.mark.parametrize("driver_command", ["node_redis"], indirect=True)
+def test_library_continues_after_the_first_sentinel_has_lost_power(cluster, driver_command):
+    first, second = start_nodes(cluster)
+    driver = start_driver(cluster, driver_command, "sentinel", first, second)
+    driver.wait_for_success(INCREMENT)
+    first.kill()
+    with ExitStack() as sockets:
+        # With a full accept queue, the kernel drops each SYN.
+        sockets.enter_context(socket.create_server((LOOPBACK, first.port), backlog=0))
+        for connection in (sockets.enter_context(socket.socket()) for _ in range(3)):
+            connection.setblocking(False)
+            connection.connect_ex((LOOPBACK, first.port))
+        second.wait_until_primary()
+        end_time = time.monotonic() + 12  # Two scans of the sentinels.
+        while time.monotonic() < end_time:
+            driver.wait_for_success(INCREMENT)
 
 
 @pytest.mark.xfail(reason="the library has no timeout for a sentinel", strict=False)

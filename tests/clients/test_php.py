@@ -443,3 +443,33 @@ def test_lagging_standby_reports_no_divergence(cluster):
         }}
     """
     assert run_with_session(follower.port, program)[0] == "BEHIND"
+
+
+def test_connection_keeps_its_database_after_an_error(cluster):
+    primary = cluster.start_primary()
+    assert primary.connect().call("SET", "cart", "of-database-0") == "OK"
+    program = """
+        $redis->select(2);
+        $redis->set('cart', 'of-database-2');
+        tryTransaction($session, ['ROW.PUT', 'missing-arguments']);
+        echo $redis->get('cart');
+    """
+    assert run_with_session(primary.port, program) == ["failed", "of-database-2"]
+
+
+def test_connection_is_unusable_if_its_database_cannot_be_selected_again(cluster):
+    primary = cluster.start_primary()
+    assert primary.connect().call("SET", "cart", "of-database-0") == "OK"
+    program = f"""
+        $redis->select(2);
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 1);
+        exec('kill -STOP {primary.popen.pid}; sleep 0.5');
+        tryTransaction($session, ['SET', 'cart', 'of-database-2']);
+        exec('kill -CONT {primary.popen.pid}');
+        try {{
+            echo $redis->get('cart');
+        }} catch (RedisException) {{
+            echo 'disconnected';
+        }}
+    """
+    assert run_with_session(primary.port, program) == ["failed", "disconnected"]

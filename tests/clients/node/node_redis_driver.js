@@ -7,7 +7,7 @@ const sentinelOptions = {
   maxCommandRediscovers: 0,
   ...(!usesDefaults && {
     scanInterval: 5000,
-    sentinelClientOptions: { pingInterval: 500, socket: { socketTimeout: 2000 } },
+    sentinelClientOptions: { pingInterval: 500, socket: { connectTimeout: 1000, socketTimeout: 2000 } },
   }),
 };
 const client = isRouter ? createClient({ socket: addresses[0] }) : createSentinel(sentinelOptions);
