@@ -16,7 +16,6 @@ using inspect::retry_while_unavailable;
 
 // Each generation of copies has its own range of terms and of table ids. Runs use the upper half of the source's terms.
 constexpr uint64_t kTermRange = uint64_t{1} << 22;
-constexpr TableId kTableIdRange = kTermRange * kImportTableCount;
 constexpr size_t kConcurrency = 32;
 constexpr size_t kDeletionsPerClaimCheck = 8 * kConcurrency;
 constexpr Duration kDamageTimeout = 10s;
@@ -372,7 +371,7 @@ Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
   const LogPoint point{.position = *position,
                        .next_slot = {term + 1, 0},
                        .schema_epoch = source_point.schema_epoch,
-                       .next_table_id = get_next_range(source_point.next_table_id, kTableIdRange)};
+                       .next_table_id = get_next_range(source_point.next_table_id, kOriginTableIdCount)};
   if (term > kMaxLeaseId || point.next_table_id > get_first_import_table(kMaxLeaseId)) {
     return make_error(ErrorCode::kUnsupported,
                       "the source is the last of {} generations of copies; use fstore export and fstore import",

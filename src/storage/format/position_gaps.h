@@ -15,14 +15,15 @@ struct PositionGap {
   Position end = 0;
 
   [[nodiscard]] bool is_valid() const { return start < end; }
+  [[nodiscard]] bool skips_position(Position position) const { return start < position && position < end; }
   bool operator==(const PositionGap&) const = default;
   static void visit_fields(auto& self, auto& archive) { archive(self.start, self.end); }
 };
 
-// Ordered by position.
+// Disjoint, and ordered by position.
 class PositionGaps {
  public:
-  // Ignores a gap that is empty or already present.
+  // Merges `gap` with those that it overlaps: the gap of a copy contains all later ones of its source.
   void add_gap(PositionGap gap);
   // Null unless `position` is skipped.
   [[nodiscard]] const PositionGap* find_gap(Position position) const;

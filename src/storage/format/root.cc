@@ -1,9 +1,32 @@
 #include "storage/format/root.h"
 
+#include "runtime/base/executor.h"
+
 namespace fstore {
 namespace {
 
 constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositionGap;
+
+// Returns the position at which a term of `root` begins at the Unix time `time_ms`, if the log ends at `position`.
+// Returns 0 if the clock is wrong, or the terms of the stored format have no gaps.
+//
+// No database commits a write per microsecond. So a term that begins at the Unix time in microseconds passes all the
+// positions of a history that a rollback has removed, and the count of terms does not affect the positions.
+Position get_clock_position(const Root& root, Position position, uint64_t time_ms) {
+  constexpr uint64_t kMaxTimeMs = (uint64_t{1} << 52) / 1000;  // In the year 2112.
+  constexpr Position kMaxOriginOffset = 2 * kMinCopyPositionGap;
+  if (root.stored_format < StoredFormat::k5 || time_ms > kMaxTimeMs) return 0;
+  // A copy stays ahead of its source. The rest of a longer gap has only caught up with the clock.
+  Position offset = 0;
+  Position total_gap_length = 0;
+  for (const CopyOrigin& origin : root.origins) {
+    offset += std::min(origin.first_position - origin.source_position, kMaxOriginOffset);
+    total_gap_length += origin.first_position - origin.source_position;
+  }
+  // The primaries of release 0.5.0 add the whole gaps.
+  if (position > time_ms * 1000 + offset + kMaxOriginOffset) offset = total_gap_length;
+  return time_ms * 1000 + offset <= kMaxFirstPosition ? time_ms * 1000 + offset : 0;
+}
 
 }  // namespace
 
@@ -13,24 +36,19 @@ uint64_t Root::get_public_id(std::string_view actual_location) const {
 }
 
 Result<Position> Root::choose_first_position(Position position, uint64_t random_bits) const {
-  const Position first_position = skip_position_gap(position) + kMinCopyPositionGap + random_bits % kMinCopyPositionGap;
+  position = skip_position_gap(std::max(position, checkpoint.point.position));
+  position = std::max(position, get_clock_position(*this, position, get_wall_time_ms()));
+  const Position first_position = position + kMinCopyPositionGap + random_bits % kMinCopyPositionGap;
   if (first_position <= kMaxFirstPosition) return first_position;
   return make_error(ErrorCode::kUnsupported,
                     "the source is the last of {} generations of copies; use fstore export and fstore import",
                     origins.size());
 }
 
-// No database commits a write per microsecond. So a term that begins at the Unix time in microseconds passes all the
-// positions of a history that a rollback has removed, and the count of terms does not affect the positions.
 uint64_t Root::choose_term_gap_length(Position position, uint64_t time_ms) const {
-  constexpr uint64_t kMaxTimeMs = (uint64_t{1} << 52) / 1000;  // In the year 2112.
   if (stored_format < StoredFormat::k5 || term == 1) return 0;
-  // A copy stays ahead of its source.
-  Position clock_position = time_ms * 1000;
-  for (const CopyOrigin& origin : origins) clock_position += origin.first_position - origin.source_position;
-  if (time_ms <= kMaxTimeMs && clock_position > position && clock_position <= kMaxFirstPosition) {
-    return clock_position - position;
-  }
+  const Position clock_position = get_clock_position(*this, position, time_ms);
+  if (clock_position > position) return clock_position - position;
   // This clock or an earlier one is wrong. The lengths fall harmonically, so that 2^22 terms skip less than 2^45.
   const Term term_count = term - (origins.empty() ? 1 : origins.back().first_term);
   const uint64_t min_length = (uint64_t{1} << 40) / (uint64_t{256} + term_count);

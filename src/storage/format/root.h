@@ -14,6 +14,9 @@ namespace fstore {
 // The positions of a copy start at least this far above the copied one: 11 years at 50,000 writes a second.
 inline constexpr Position kMinCopyPositionGap = Position{1} << 44;
 
+// Each origin of a database moves its table and lease ids to the next range of this size.
+inline constexpr TableId kOriginTableIdCount = kImportTableCount << 22;
+
 // A database from which this one was copied or duplicated.
 struct CopyOrigin {
   uint64_t database_id = 0;
@@ -80,8 +83,10 @@ struct Root {
   [[nodiscard]] Position skip_position_gap(Position position) const {
     return origins.empty() ? position : std::max(position, origins.back().first_position);
   }
-  // Chooses the first position of a copy or a duplicate of the state at `position`. The gap is random, so that two of
-  // them do not accept each other's tokens either.
+  // New tables and leases get ids from this one on, above those that any origin has issued after the shared state.
+  [[nodiscard]] TableId get_min_table_id() const { return origins.size() * kOriginTableIdCount; }
+  // Chooses the first position of a copy, a duplicate or a repair of the state at `position`, above all that this
+  // database has reached by now. The gap is random, so that two of them do not accept each other's tokens either.
   [[nodiscard]] Result<Position> choose_first_position(Position position, uint64_t random_bits) const;
   // Chooses the length of the gap before the first record of this root's term, if the log ends at `position` and the
   // term begins at the Unix time `time_ms`. It is 0 in term 1 and before stored format 5.

@@ -24,6 +24,14 @@ TEST(PositionGapsTest, SkipsOnlyThePositionsBetweenStartAndEnd) {
   EXPECT_THAT(gaps.list_gaps(6, 12), ElementsAre(PositionGap{6, 9}));
 }
 
+TEST(PositionGapsTest, MergesOverlappingGaps) {
+  PositionGaps gaps;
+  for (const PositionGap gap : {PositionGap{1, 3}, {5, 7}, {8, 9}, {20, 22}, {4, 20}, {5, 7}}) gaps.add_gap(gap);
+  EXPECT_THAT(gaps.list_gaps(), ElementsAre(PositionGap{1, 3}, PositionGap{4, 20}, PositionGap{20, 22}));
+  EXPECT_EQ(gaps.get_total_length(), 20);
+  for (Position position = 5; position < 20; ++position) EXPECT_NE(gaps.find_gap(position), nullptr);
+}
+
 TEST(PositionGapsTest, FullCatalogKeepsTheGaps) {
   Catalog catalog;
   catalog.position_gaps.add_gap({2, 6});
@@ -41,6 +49,15 @@ TEST(PositionGapsTest, TermBeginsAtTheTimeInMicroseconds) {
   EXPECT_EQ(7 + root.choose_term_gap_length(7, kTimeMs), kTimeMs * 1000 + 3);
   root.stored_format = StoredFormat::k4;
   EXPECT_EQ(root.choose_term_gap_length(7, kTimeMs), 0);
+}
+
+TEST(PositionGapsTest, OriginThatHasCaughtUpWithTheClockDoesNotDoubleThePositions) {
+  Root root{.term = 2, .stored_format = StoredFormat::k5};
+  const Position first_position = kTimeMs * 1000 + kMinCopyPositionGap;
+  root.origins.push_back({.source_position = 2, .first_position = first_position, .first_term = 2});
+  EXPECT_EQ(root.choose_term_gap_length(first_position, kTimeMs), kMinCopyPositionGap);
+  // A primary of release 0.5.0 has begun a term 1 ms earlier.
+  EXPECT_EQ(root.choose_term_gap_length(kTimeMs * 1000 + first_position - 2, kTimeMs + 1), 1000);
 }
 
 TEST(PositionGapsTest, CrashLoopWithWrongClocksStaysWithin53Bits) {
