@@ -13,3 +13,12 @@ no checkpoint was published for a whole lease.
 An id that no import had can match tables of `TABLE.CREATE`, so the error says "committed or unknown".
 
 **Test.** `tests/integration/test_import_abort.py`, ported from the tester's script, fails without the fix.
+
+## The log decides
+
+A later tester (a model) showed both remaining cases. The command now replays the log from the last checkpoint before the end of the import, as a repeated commit does, and looks at the record that ended it.
+If that log is unreadable, it fails. This can read the log between two kept checkpoints.
+
+The tables decide only if the end precedes the history. The abort of an import that was committed that long ago, and whose tables have all been dropped, still succeeds: nothing records the commit any more.
+
+**Test.** `test_abort_finds_a_forgotten_commit_whose_tables_no_checkpoint_has`.

@@ -126,4 +126,33 @@ Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const Fi
   return commit;
 }
 
+Result<std::optional<bool>> was_import_committed(DatabaseClient& database, LeaseId import, Position end_position) {
+  const Result<Root> root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(root);
+  const Result<LogPoint> start = find_checkpoint_before_commit(database, *root, import);
+  if (!start) return std::nullopt;
+  std::optional<bool> is_committed;
+  const auto search_segment = [&](const Segment& segment) -> Status {
+    for (const LogRecord& record : segment.records) {
+      for (const Operation& operation : record) {
+        if (operation.type != OperationType::kSetLease) continue;
+        const auto lease = decode_valid_value<Lease>(operation.value);
+        if (lease.id != import || lease.state == Lease::State::kImporting) continue;
+        is_committed = lease.state == Lease::State::kImported;
+        return make_error(ErrorCode::kPreconditionFailed, "the end of the import is found");  // Ends the replay.
+      }
+    }
+    return database.check_interrupt();
+  };
+  const Result<Position> position = database.run_task(
+      replay_log(database.get_store(), *root, *start, {}, search_segment, database.get_retry_limit()));
+  if (is_committed) return is_committed;
+  if (position && *position >= end_position) return false;
+  // Log nodes may have the end of the log, and a later root has a checkpoint after a collected segment.
+  const bool is_transient = position || position.error().code == ErrorCode::kNotFound;
+  return make_error(is_transient ? ErrorCode::kUnavailable : position.error().code,
+                    "cannot tell whether import {} was committed: {}", import,
+                    position ? "the store lacks the end of the log" : position.error().message);
+}
+
 }  // namespace fstore

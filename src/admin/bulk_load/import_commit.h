@@ -31,4 +31,8 @@ struct ImportCommit {
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
                                     ExistingTables existing_tables, std::optional<ReplacedPrefix> prefix = {});
 
+// Searches the log for the end of `import`, which was not open at `end_position`. Returns true if that was a commit,
+// and nullopt if it precedes the history and the newest checkpoint.
+Result<std::optional<bool>> was_import_committed(DatabaseClient& database, LeaseId import, Position end_position);
+
 }  // namespace fstore

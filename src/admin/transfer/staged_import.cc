@@ -132,7 +132,7 @@ Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<
 
 Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
   std::vector<LeaseId> committed_ids;
-  std::vector<LeaseId> closed_ids;
+  std::vector<std::pair<LeaseId, Position>> closed_imports;
   for (const LeaseId id : ids) {
     const Result<LeaseStatus> status = end_lease(database, LeaseKind::kImport, id);
     if (has_error_code(status, ErrorCode::kStoreFull) || has_error_code(status, ErrorCode::kUnavailable)) {
@@ -143,20 +143,28 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
     }
     FSTORE_RETURN_IF_ERROR(status);
     if (status->state == LeaseState::kCommitted) committed_ids.push_back(id);
-    if (status->state == LeaseState::kClosed) closed_ids.push_back(id);
+    if (status->state == LeaseState::kClosed) closed_imports.emplace_back(id, status->position);
   }
-  const size_t confirmed_count = committed_ids.size();
-  for (const LeaseId id : closed_ids) {
+  bool has_unknown_id = false;
+  for (const auto& [id, position] : closed_imports) {
+    const Result<std::optional<bool>> is_committed =
+        database.retry_request([&] { return was_import_committed(database, id, position); });
+    FSTORE_RETURN_IF_ERROR(is_committed);
+    if (*is_committed == true) {
+      committed_ids.push_back(id);
+      continue;
+    }
     // Also true for an id that no import had, if TABLE.CREATE has used its table ids.
     const Result<bool> has_tables =
         database.retry_request([&] { return database.run_task(has_imported_tables(database.get_store(), id)); });
     FSTORE_RETURN_IF_ERROR(has_tables);
     if (*has_tables) committed_ids.push_back(id);
+    has_unknown_id |= *has_tables;
   }
   if (committed_ids.empty()) return {};
   return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}{}",
                     fmt::join(committed_ids, " and import "), committed_ids.size() == 1 ? "is" : "are",
-                    committed_ids.size() > confirmed_count ? " or unknown" : "",
+                    has_unknown_id ? " or unknown" : "",
                     committed_ids.size() < ids.size() ? "; the others are aborted" : "");
 }
 
