@@ -84,10 +84,11 @@ std::string format_plan(const repair::RepairPlan& plan) {
   return plan.newest_root.key_namespace.qualify_keys_in_text(std::move(text));
 }
 
-int report_unapplied_plan(bool may_lose_data) {
-  fmt::print("nothing was changed; to carry out this plan, pass --apply{}\n",
-             may_lose_data ? " --accept-data-loss" : "");
-  return kRepairNeededExitCode;
+std::string format_rebuilding_plan(const repair::RepairPlan& plan) {
+  return plan.newest_root.key_namespace.qualify_keys_in_text(
+      fmt::format("problem: {}\nplan: seal the log nodes, rebuild '{}' from the log nodes, and diagnose again\n"
+                  "loss: none in this step; the next diagnosis covers the rest\n",
+                  plan.state.log.damage, get_log_key(plan.state.log.end_slot)));
 }
 
 Task<Status> overwrite_object(ObjectStore& store, std::string key, SharedBytes body) {
@@ -104,12 +105,17 @@ class RepairCommand {
     FSTORE_RETURN_IF_ERROR(check_nodes(nullptr));
     Result<repair::RepairPlan> plan = make_plan();
     FSTORE_RETURN_IF_ERROR(plan);
+    // A log node seals the generation that is read from it, so a diagnosis relies on what it reports.
+    if (!options_.applies_plan && repair::may_rebuild_segment(*plan, store_.get_location())) {
+      if (repair::has_batches_after_checkpoint(log_node_infos_, plan->newest_root, store_.get_location())) {
+        fmt::print("{}", format_rebuilding_plan(*plan));
+        return report_unapplied_plan(false);
+      }
+      fmt::print("problem: the log nodes could prevent the loss, but none that answers has the batches\n");
+    }
     while (SharedBytes segment = take_rebuilt_segment(*plan)) {
       const std::string key = get_log_key(plan->state.log.end_slot);
-      fmt::print("{}", plan->newest_root.key_namespace.qualify_keys_in_text(fmt::format(
-                           "problem: {}\nplan: rebuild '{}' from the log nodes, and diagnose again\nloss: none\n",
-                           plan->state.log.damage, key)));
-      if (!options_.applies_plan) return report_unapplied_plan(false);
+      fmt::print("{}", format_rebuilding_plan(*plan));
       FSTORE_RETURN_IF_ERROR(runner_.run_task(overwrite_object(store_, key, std::move(segment))));
       plan = make_plan();
       FSTORE_RETURN_IF_ERROR(plan);
@@ -132,6 +138,13 @@ class RepairCommand {
   }
 
  private:
+  [[nodiscard]] int report_unapplied_plan(bool may_lose_data) const {
+    fmt::print("{}; to carry out this plan, pass --apply{}\n",
+               may_have_sealed_ ? "the root was not changed, but log nodes may be sealed" : "nothing was changed",
+               may_lose_data ? " --accept-data-loss" : "");
+    return kRepairNeededExitCode;
+  }
+
   Result<repair::RepairPlan> make_plan() {
     Result<repair::RepairPlan> plan = runner_.run_task(repair::plan_repair(store_));
     if (!plan || plan->problems.empty()) return plan;
@@ -140,7 +153,7 @@ class RepairCommand {
     const std::vector<std::string> addresses = list_log_node_addresses(plan->newest_root, store_.get_location());
     log_node_infos_ = fetch_log_node_infos(addresses, options_.timeout, *connector);
     Result<LogNodeInfos> infos = log_node_infos_;
-    if (!plan->is_root_current && !plan->truncates_log() && !addresses.empty()) {
+    if (options_.applies_plan && !plan->is_root_current && !plan->truncates_log() && !addresses.empty()) {
       const uint64_t database_id = plan->newest_root.get_public_id(store_.get_location());
       infos = run_with_transport<LogNodeInfos>([&](Transport& transport) {
         return repair::remove_unfinished_overlaps(transport, log_node_infos_, database_id,
@@ -155,6 +168,7 @@ class RepairCommand {
   // Runs the task that `start_task` returns for a transport with the credentials of this command.
   template <typename Value>
   Result<Value> run_with_transport(absl::FunctionRef<Task<Result<Value>>(Transport&)> start_task) {
+    may_have_sealed_ = true;
     return NodeSecurity::create({.replication = options_.client}).and_then([&](const auto& security) {
       SocketTransport transport(security.get());
       return runner_.run_task(start_task(transport));
@@ -170,7 +184,7 @@ class RepairCommand {
 
   // Returns the segment at which `plan` ends the log if the log nodes have it, but each one only once.
   SharedBytes take_rebuilt_segment(const repair::RepairPlan& plan) {
-    if (!repair::may_rebuild_segment(plan, store_.get_location())) return nullptr;
+    if (!options_.applies_plan || !repair::may_rebuild_segment(plan, store_.get_location())) return nullptr;
     if (!rebuilt_segments_) {
       Result<repair::RebuiltSegments> segments = run_with_transport<repair::RebuiltSegments>([&](Transport& transport) {
         return repair::rebuild_segments(transport, plan.newest_root, store_.get_location(), options_.timeout);
@@ -239,6 +253,7 @@ class RepairCommand {
   ObjectStore& store_;
   LogNodeInfos log_node_infos_;  // Of the last diagnosis.
   std::optional<repair::RebuiltSegments> rebuilt_segments_;
+  bool may_have_sealed_ = false;
 };
 
 int run_repair(RepairOptions options) {

@@ -14,7 +14,7 @@ constexpr Term kTermStep = 2;
 constexpr uint64_t kVersionStep = 1'000'000;
 // No node has the preceding id, so each one reads the full catalog.
 constexpr uint64_t kCheckpointIdStep = 2;
-// After this many incomplete states, only the checkpoints of stored roots are compared.
+// After this many incomplete states, only the checkpoints of stored roots and of the history are compared.
 constexpr int kMaxComparedStateCount = 4;
 
 // Returns the root that has published the manifest `name`, or would have, if the manifests before it are readable.
@@ -114,21 +114,32 @@ std::string find_evidence_of_later_writes(const StoreInventory& inventory, const
                      unreadable_key);
 }
 
-// The inner error is that of the catalog.
+std::vector<PackId> list_missing_packs(const StoreInventory& inventory, const Catalog& catalog) {
+  std::vector<PackId> packs;
+  for (const auto& [pack, usage] : catalog.packs) {
+    if (!inventory.packs.contains(pack)) packs.push_back(pack);
+  }
+  return packs;
+}
+
+// The inner error is that of the catalog. A catalog that lacks more than `max_missing_count` packs counts as
+// unreadable, so that the log after it, which may be that of the whole history, is not read.
 Task<Result<Result<RecoverableState>>> read_state(ObjectStore& store, const StoreInventory& inventory,
-                                                  SurvivingLog& log, const Root& root) {
+                                                  SurvivingLog& log, const Root& root,
+                                                  size_t max_missing_count = SIZE_MAX) {
   using Outcome = Result<Result<RecoverableState>>;
   Result<Result<Catalog>> catalog = co_await try_read_catalog(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   if (!*catalog) co_return Outcome(tl::in_place, tl::unexpected(catalog->error()));
+  std::vector<PackId> missing_packs = list_missing_packs(inventory, **catalog);
+  if (missing_packs.size() > max_missing_count) {
+    co_return Outcome(tl::in_place, make_error(ErrorCode::kNotFound, "{} packs are missing", missing_packs.size()));
+  }
   Result<LogPrefix> prefix = co_await log.read_prefix(root);
   FSTORE_CO_RETURN_IF_ERROR(prefix);
-  RecoverableState state{std::move(**catalog), std::move(*prefix)};
+  RecoverableState state{std::move(**catalog), std::move(*prefix), std::move(missing_packs)};
   state.catalog.checkpoint = root.checkpoint;
   if (state.log.damage.empty()) state.log.damage = find_evidence_of_later_writes(inventory, root.checkpoint, state.log);
-  for (const auto& [pack, usage] : state.catalog.packs) {
-    if (!inventory.packs.contains(pack)) state.missing_packs.push_back(pack);
-  }
   co_return Outcome(tl::in_place, std::move(state));
 }
 
@@ -167,16 +178,28 @@ Task<Status> find_problems(ObjectStore& store, const StoreInventory& inventory, 
   co_return Status();
 }
 
+// True if a checkpoint later than `checkpoint` was stored, even if its manifest is unreadable now.
+bool has_later_checkpoint(const StoreInventory& inventory, const Checkpoint& checkpoint) {
+  return std::ranges::any_of(inventory.roots, [&](const Root& root) { return root.checkpoint.id > checkpoint.id; }) ||
+         (!inventory.manifests.empty() && inventory.manifests.rbegin()->first.first > checkpoint.id);
+}
+
 Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, SurvivingLog& log, RepairPlan& plan) {
   const auto get_rank = [](const RecoverableState& state) {
     return std::tuple(state.log.end_position, -std::ssize(state.missing_packs), state.log.damage.empty());
   };
+  const std::vector<KeptCheckpoint>& kept_checkpoints = inventory.roots.front().history.checkpoints;
   int compared_count = 0;
   for (const Root& root : list_candidates(inventory)) {
+    size_t max_missing_count = SIZE_MAX;
     if (compared_count >= kMaxComparedStateCount &&
-        std::ranges::count(inventory.roots, root.checkpoint, &Root::checkpoint) == 0)
-      continue;
-    Result<Result<RecoverableState>> outcome = co_await read_state(store, inventory, log, root);
+        std::ranges::count(inventory.roots, root.checkpoint, &Root::checkpoint) == 0) {
+      // The collector spares the packs of the history's checkpoints. An earlier checkpoint has no longer log.
+      const bool is_kept = std::ranges::count(kept_checkpoints, root.checkpoint, &KeptCheckpoint::checkpoint) > 0;
+      if (!is_kept || plan.state.missing_packs.empty()) continue;
+      max_missing_count = plan.state.missing_packs.size() - 1;
+    }
+    Result<Result<RecoverableState>> outcome = co_await read_state(store, inventory, log, root, max_missing_count);
     FSTORE_CO_RETURN_IF_ERROR(outcome);
     if (!*outcome) continue;
     RecoverableState& state = **outcome;
@@ -185,12 +208,37 @@ Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, S
       plan.abandons_packs = true;
     if (!plan.truncates_log() && plan.state.missing_packs.empty()) break;
   }
-  if (plan.state.missing_packs.empty()) plan.abandons_packs = false;
+  plan.abandons_packs = !plan.state.missing_packs.empty() &&
+                        (plan.abandons_packs || has_later_checkpoint(inventory, plan.state.catalog.checkpoint));
   // The next primary would delete all packs of a database that is reset to its empty start.
   if (compared_count > 0 && (plan.state.log.end_position > 0 || inventory.packs.empty())) co_return Status();
   co_return make_error(ErrorCode::kCorrupt,
                        "{}; no checkpoint is usable: put the objects back, or use a copy of the database",
                        plan.problems.front());
+}
+
+// The backup of the root may precede the first checkpoint of the history. The history then starts with the oldest
+// checkpoint since that backup which has all its packs, and all the log that the plan keeps.
+Task<Status> find_history_start(ObjectStore& store, const StoreInventory& inventory, SurvivingLog& log,
+                                RepairPlan& plan) {
+  const Root& backup = plan.newest_root;
+  if (plan.is_root_current || backup.history_window_ms == 0 || backup.history.find_oldest_readable() != nullptr)
+    co_return Status();
+  const uint64_t min_id =
+      std::max(backup.checkpoint.id,
+               backup.history.checkpoints.empty() ? 0 : backup.history.checkpoints.back().checkpoint.id + 1);
+  for (const std::vector<Root> candidates = list_candidates(inventory);
+       const Root& root : std::views::reverse(candidates)) {
+    if (root.checkpoint.id < min_id || root.checkpoint.id >= plan.state.catalog.checkpoint.id) continue;
+    const Result<Result<RecoverableState>> state = co_await read_state(store, inventory, log, root, 0);
+    FSTORE_CO_RETURN_IF_ERROR(state);
+    if (!*state || (*state)->log.end_slot != plan.state.log.end_slot) continue;
+    const Result<uint64_t> time_ms = co_await find_start_time_ms(store, (*state)->log);
+    FSTORE_CO_RETURN_IF_ERROR(time_ms);
+    plan.history_start = root.make_kept_checkpoint(*time_ms, make_pack_id(inventory.max_term + 1, 0));
+    break;
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -209,6 +257,7 @@ Task<Result<RepairPlan>> plan_repair(ObjectStore& store) {
   FSTORE_CO_RETURN_IF_ERROR(co_await find_problems(store, *inventory, log, plan));
   if (plan.problems.empty()) co_return plan;
   FSTORE_CO_RETURN_IF_ERROR(co_await choose_state(store, *inventory, log, plan));
+  FSTORE_CO_RETURN_IF_ERROR(co_await find_history_start(store, *inventory, log, plan));
 
   plan.term = std::max(inventory->max_term, log.get_upper_bound().term) + kTermStep;
   plan.version = inventory->max_version + kVersionStep;

@@ -27,8 +27,10 @@ struct RepairPlan {
   bool is_root_current = false;  // `newest_root` is the stored one, and no later one has been lost.
   Root newest_root;              // The new root has its identity, settings and history.
   RecoverableState state;
-  // Another checkpoint lacks other packs than `state`, so its packs may have rows that will be unreadable.
+  // `state` lacks packs, and another checkpoint may have their rows: it is newer, or does not lack the same packs.
   bool abandons_packs = false;
+  // Set if the history began after `newest_root`, which is a backup.
+  std::optional<KeptCheckpoint> history_start;
 
   // Of the new root.
   Term term = 0;

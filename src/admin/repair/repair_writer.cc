@@ -43,13 +43,6 @@ Task<Status> extend_history(ObjectStore& store, const Catalog& catalog, Root& ro
   co_return co_await create_object(store, root.history.held_pack_list_key, share_bytes(encode_object(list)));
 }
 
-// A time at which the checkpoint of `state` had all writes: just before the first segment after it.
-Task<Result<uint64_t>> find_checkpoint_time_ms(ObjectStore& store, const RecoverableState& state) {
-  if (state.log.segment_slots.empty()) co_return get_wall_time_ms();
-  const Result<Segment> segment = co_await inspect::read_log_slot(store, state.log.segment_slots.front());
-  co_return segment.map([](const Segment& first) { return first.header.get_record_time_ms(0); });
-}
-
 Task<Status> store_root(ObjectStore& store, const RepairPlan& plan, const Root& root) {
   if (plan.root_state == RootState::kIntact || plan.root_state == RootState::kDamaged) {
     co_return co_await overwrite_root(store, root, plan.root_etag);
@@ -74,6 +67,7 @@ Task<Status> apply_repair(ObjectStore& store, RepairPlan plan, uint64_t random_b
   root.generation = plan.generation;
   root.floor_batch = plan.floor_batch;
   if (plan.truncates_log()) FSTORE_CO_RETURN_IF_ERROR(co_await truncate_log(store, plan, random_bits, root));
+  if (plan.history_start) root.history.checkpoints.push_back(*plan.history_start);
   // The plan has rejected the later checkpoints as incomplete.
   std::erase_if(root.history.checkpoints,
                 [&](const KeptCheckpoint& kept) { return kept.checkpoint.id > catalog.checkpoint.id; });
@@ -82,7 +76,7 @@ Task<Status> apply_repair(ObjectStore& store, RepairPlan plan, uint64_t random_b
 
   FSTORE_CO_RETURN_IF_ERROR(co_await extend_history(store, catalog, root));
   if (!root.history.checkpoints.empty()) {
-    const Result<uint64_t> time_ms = co_await find_checkpoint_time_ms(store, plan.state);
+    const Result<uint64_t> time_ms = co_await find_start_time_ms(store, plan.state.log);
     FSTORE_CO_RETURN_IF_ERROR(time_ms);
     root.history.checkpoints.push_back(root.make_kept_checkpoint(
         std::max(*time_ms, root.history.checkpoints.back().time_ms), make_pack_id(root.term, 0)));

@@ -12,6 +12,16 @@ bool may_rebuild_segment(const RepairPlan& plan, std::string_view location) {
          slot.term == generation.term && slot.sequence >= generation.first_sequence;
 }
 
+bool has_batches_after_checkpoint(const LogNodeInfos& infos, const Root& root, std::string_view location) {
+  const quorum::BatchIndex first_index = root.floor_batch.get_index_in(root.generation);
+  return std::ranges::any_of(infos, [&](const auto& entry) {
+    const auto& [address, info] = entry;
+    if (!info) return false;
+    const quorum::GenerationState state = info->get_state(root.get_public_id(location), root.generation, address);
+    return state.first_index <= first_index && first_index < state.end_index;
+  });
+}
+
 Task<Result<RebuiltSegments>> rebuild_segments(Transport& transport, Root root, std::string location,
                                                Duration timeout) {
   quorum::MemberLinks links(transport);

@@ -81,6 +81,12 @@ LogSlot SurvivingLog::get_upper_bound() const {
   return bound;
 }
 
+Task<Result<uint64_t>> find_start_time_ms(ObjectStore& store, const LogPrefix& log) {
+  if (log.segment_slots.empty()) co_return get_wall_time_ms();
+  const Result<Segment> segment = co_await inspect::read_log_slot(store, log.segment_slots.front());
+  co_return segment.map([](const Segment& first) { return first.header.get_record_time_ms(0); });
+}
+
 Task<Status> copy_segment(ObjectStore& store, LogSlot source, LogSlot destination) {
   Result<Segment> segment = co_await inspect::read_log_slot(store, source);
   FSTORE_CO_RETURN_IF_ERROR(segment);

@@ -42,6 +42,9 @@ class SurvivingLog {
   std::map<LogSlot, Entry> entries_;
 };
 
+// Returns a Unix time at which the checkpoint before `log` had all writes: just before the first segment.
+Task<Result<uint64_t>> find_start_time_ms(ObjectStore& store, const LogPrefix& log);
+
 // Writes the records of the segment in `source` to `destination`.
 Task<Status> copy_segment(ObjectStore& store, LogSlot source, LogSlot destination);
 
