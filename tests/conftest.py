@@ -88,3 +88,12 @@ def cluster(binary: Path, tmp_path: Path, pytestconfig: pytest.Config) -> Iterat
     with closing(Cluster(binary, tmp_path, pytestconfig.getoption("--store"))) as empty_cluster:
         empty_cluster.uses_log_nodes = pytestconfig.getoption("--log-nodes")
         yield empty_cluster
+
+
+@pytest.fixture
+def standby(binary: Path, tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Cluster]:
+    """A cluster with another store, whose bucket has the same name, and no nodes."""
+    (tmp_path / "standby").mkdir()
+    with closing(Cluster(binary, tmp_path / "standby", pytestconfig.getoption("--store"))) as standby_cluster:
+        standby_cluster.start_store()
+        yield standby_cluster

@@ -4,17 +4,15 @@ import json
 import math
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
-from urllib.error import URLError
-from urllib.request import urlopen
+from contextlib import contextmanager
 
 import pytest
 
-from harness.cluster import Cluster
 from harness.erasure import MarkerSearch
 from harness.ports import format_address
 from harness.request_gate import start_request_gate
 from harness.router import spawn_router
+from harness.standby import Copier, get_log_end
 from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
@@ -25,7 +23,6 @@ from harness.transfer import (
     replace_objects,
     run_command,
     run_successfully,
-    start_command,
     write_shuffled_file,
     write_tables,
 )
@@ -37,35 +34,6 @@ MARKER = b"Zq7xK9vW2mJ4pR8tYb5N"
 TABLES = {b"t": {b"key": b"old"}}
 
 
-@pytest.fixture
-def standby(binary, tmp_path, pytestconfig):
-    """A cluster with another store, whose bucket has the same name, and no nodes."""
-    (tmp_path / "standby").mkdir()
-    with closing(Cluster(binary, tmp_path / "standby", pytestconfig.getoption("--store"))) as cluster:
-        cluster.start_store()
-        yield cluster
-
-
-class Copier:
-    def __init__(self, source, standby, **options):
-        self.metrics_address = format_address(source.reserve_ports())
-        options = {"to": format_store_url(standby.store_port), "metrics_listen": self.metrics_address} | options
-        self.process = start_command(source, "copy", follow=True, **options)
-
-    def get_metric(self, name):
-        """Returns NaN until the process listens."""
-        self.process.assert_running()
-        try:
-            with urlopen(f"http://{self.metrics_address}/metrics", timeout=TIMEOUT_S) as response:
-                lines = response.read().decode().splitlines()
-        except URLError:
-            return math.nan
-        return next(float(line.split()[1]) for line in lines if line.startswith(f"fstore_standby_{name} "))
-
-    def wait_for_position(self, position, name="position"):
-        wait_until(lambda: self.get_metric(name) >= position, f"the standby's {name} reaches {position}")
-
-
 def promote_and_read_tables(standby, copier):
     tables = read_tables(standby.start_primary().connect())
     assert copier.process.wait_for_exit() == 0
@@ -74,10 +42,6 @@ def promote_and_read_tables(standby, copier):
 
 def read_row(client, key, token):
     return client.read("ROW.GET", "t", key, "AFTER", token, "WAIT", WAIT_MS).result
-
-
-def get_log_end(cluster):
-    return json.loads(run_successfully(cluster, "inspect", json=True))["log_end_position"]
 
 
 @contextmanager
@@ -417,7 +381,7 @@ def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_p
     copier = Copier(cluster, standby, store=format_store_url(proxy.port))
     copier.wait_for_position(write_tables(writer, TABLES))
     tables = generate_tables("imported:", [500])
-    proxy.reject_requests("GET", packs_path := f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
+    proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
     import_id = int(run_successfully(cluster, "import", write_shuffled_file(tmp_path / "a.jsonl", tables), stage=True))
     packs = cluster.store.list_objects(IMPORTED_PACK_PREFIX)
     del packs[max(packs)]  # The list of the tables.
@@ -425,9 +389,10 @@ def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_p
     proxy.heal()
     wait_until(lambda: copier.get_metric("pending_import_packs") == 0, "the copier has copied the packs")
     assert standby.store.list_objects(IMPORTED_PACK_PREFIX) == packs
-    # A restarted copier keeps them too.
-    proxy.reject_requests("GET", packs_path, status=503)
+    # A restarted copier keeps them too: the source has only their last checksums left, which it compares.
     copier.process.kill()
+    for key, size in packs.items():
+        cluster.store.put_object(key, cluster.store.get_object(key)[-8:].rjust(size, b"\0"))
     copier.process.restart()
     run_successfully(cluster, "import", commit=import_id)
     copier.wait_for_position(writer.write("ROW.PUT", "t", "key", "old"), "checkpoint_position")

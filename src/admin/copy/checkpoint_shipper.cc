@@ -1,5 +1,8 @@
 #include "admin/copy/checkpoint_shipper.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <map>
 
 #include "storage/metadata/stored_objects.h"
@@ -29,44 +32,100 @@ Task<Status> read_checkpoint_object(ObjectStore& source, PutRequest& object, std
   });
 }
 
+// Returns the changes of packs and leases that lead from `previous` to `next`.
+Manifest subtract_catalog(const Catalog& next, const Catalog& previous) {
+  Manifest manifest{next.checkpoint};
+  for (const auto& [pack, usage] : previous.packs) {
+    if (!next.packs.contains(pack)) manifest.packs.push_back({pack, usage.total_bytes, 0});
+  }
+  for (const auto& [pack, usage] : next.packs) {
+    if (!previous.packs.contains(pack)) manifest.packs.push_back(usage);
+  }
+  for (const auto& [id, lease] : previous.leases) {
+    if (!next.leases.contains(id)) manifest.leases.push_back({.id = id});
+  }
+  for (const auto& [id, lease] : next.leases) manifest.leases.push_back(lease);
+  return manifest;
+}
+
 }  // namespace
 
 Task<Status> CheckpointShipper::load_catalog() {
   const std::optional<Root> root = standby_.get_root();
   if (!root) co_return Status();
   Result<Catalog> catalog = co_await standby_.retry_request([&] { return read_catalog(standby_.get_store(), *root); });
+  if (is_object_lost(catalog)) {
+    spdlog::warn("the catalog of --to: {}; copying it again", catalog.error().message);
+    co_return Status();
+  }
   if (!catalog) co_return make_error(catalog.error().code, "the catalog of --to: {}", catalog.error().message);
+  has_catalog_ = true;
   catalog_ = std::move(*catalog);
   catalog_.tables.clear();
+  catalog_.checkpoint = root->checkpoint;
   progress_.checkpoint_position = root->checkpoint.point.position;
   co_return Status();
 }
 
+Task<Status> CheckpointShipper::check_source() {
+  Result<Root> root = co_await standby_.read_source_root();
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  // The log shipper checks what follows a shared checkpoint.
+  const Result<bool> is_shared = co_await shares_checkpoint(*root);
+  FSTORE_CO_RETURN_IF_ERROR(is_shared);
+  if (!*is_shared) FSTORE_CO_RETURN_IF_ERROR(co_await read_changes(std::move(*root)));
+  co_return Status();
+}
+
+Task<Result<bool>> CheckpointShipper::shares_checkpoint(const Root& root) {
+  if (!has_catalog_) co_return false;
+  const uint64_t id = standby_.get_root().value_or(Root()).checkpoint.id;
+  if (id == 0) co_return get_first_retained_id(root) == 1;
+  if (!root.retains_checkpoint(id)) co_return false;
+  const std::string key = get_manifest_key(root.get_checkpoint_name(id));
+  const auto read_manifest = [&](ObjectStore& store) {
+    return standby_.retry_request([&store, &key] { return read_object<Manifest>(store, {key}); });
+  };
+  TaskGroup tasks;
+  Future<Result<Manifest>> own_read = tasks.spawn(read_manifest(standby_.get_store()));
+  const Result<Manifest> source = co_await read_manifest(standby_.get_source());
+  const Result<Manifest> own = co_await own_read;
+  if (is_object_lost(source) || is_object_lost(own)) co_return false;
+  FSTORE_CO_RETURN_IF_ERROR(source);
+  FSTORE_CO_RETURN_IF_ERROR(own);
+  if (encode_object(*source) != encode_object(*own)) co_return standby_.get_lineage().refuse_reused_name(key);
+  co_return true;
+}
+
 Task<Status> CheckpointShipper::run(const LogShipper& log, ImportShipper& imports) {
   std::optional<GarbageCollector> collector;
+  const absl::Cleanup keep_schedule = [&] { reset_collector(collector); };
   if (const Root root = standby_.get_root().value_or(Root()); root.term == get_checkpoint_term(root)) {
     update_collector(collector, {root});
   }
   while (true) {
     const TimePoint start_time = get_current_time();
+    // A copier stores only the packs of published checkpoints, so the next root is at or after theirs.
+    const std::vector<PackId> listed_packs = collector ? collector->take_undecided_packs() : std::vector<PackId>();
     Result<Root> root = co_await standby_.read_source_root();
     FSTORE_CO_RETURN_IF_ERROR(root);
     if (root->get_log_floor() > log.get_stored_sequence() + kMaxSegmentBacklog) {
       co_return make_error(ErrorCode::kNotFound, "the standby is {} segments behind",
                            root->get_log_floor() - log.get_stored_sequence());
     }
-    const Result<Changes> changes = co_await read_changes(std::move(*root));
+    Result<Changes> changes = co_await read_changes(std::move(*root));
     FSTORE_CO_RETURN_IF_ERROR(changes);
     while (log.get_stored_sequence() < changes->root.get_log_floor()) co_await sleep_for(kLogPollInterval);
     FSTORE_CO_RETURN_IF_ERROR(co_await publish_changes(*changes, &imports));
     progress_.checkpoint_time = start_time;
     update_collector(collector, *changes);
+    if (collector) collector->release_unused_packs(listed_packs);
     co_await sleep_until(start_time + kRootPollInterval);
   }
 }
 
 Task<Status> CheckpointShipper::ship_checkpoint(Root root) {
-  const Result<Changes> changes = co_await read_changes(std::move(root));
+  Result<Changes> changes = co_await read_changes(std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(changes);
   FSTORE_CO_RETURN_IF_ERROR(co_await standby_.list_packs("packs/"));
   co_return co_await publish_changes(*changes, nullptr);
@@ -76,9 +135,14 @@ Task<Status> CheckpointShipper::ship_checkpoint(Root root) {
 Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root root) {
   const std::optional<Root> previous = standby_.get_root();
   const LogPoint& point = root.checkpoint.point;
-  FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_point(point.next_slot, point.position));
+  FSTORE_CO_RETURN_IF_ERROR(standby_.get_lineage().check_point(point.next_slot, point.position));
   Changes changes;
-  changes.has_full_catalog = !previous || get_first_retained_id(root) > previous->checkpoint.id + 1;
+  // Unless the source still has the standby's checkpoint, only all its gaps show whether it has the standby's log.
+  if (!has_catalog_ || root.checkpoint != catalog_.checkpoint) {
+    const Result<bool> is_shared = co_await shares_checkpoint(root);
+    FSTORE_CO_RETURN_IF_ERROR(is_shared);
+    changes.has_full_catalog = !*is_shared;
+  }
   const uint64_t catalog_id = root.catalog_checkpoint_id;
   const uint64_t first_id = changes.has_full_catalog ? std::max<uint64_t>(catalog_id, 1) : previous->checkpoint.id + 1;
   const uint64_t first_retained_id = changes.has_full_catalog ? first_id : get_first_retained_id(*previous);
@@ -118,7 +182,8 @@ Task<Result<CheckpointShipper::Changes>> CheckpointShipper::read_changes(Root ro
       changes.manifests.push_back(std::move(manifest));
   }
   for (const Manifest& manifest : changes.manifests) {
-    for (const PositionGap& gap : manifest.position_gaps) FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_gap(gap));
+    for (const PositionGap& gap : manifest.position_gaps)
+      FSTORE_CO_RETURN_IF_ERROR(standby_.get_lineage().check_gap(gap));
   }
   changes.root = std::move(root);
   co_return changes;
@@ -141,15 +206,17 @@ Task<Result<std::vector<Manifest>>> CheckpointShipper::read_checkpoint_objects(s
   co_return manifests;
 }
 
-Task<Status> CheckpointShipper::publish_changes(const Changes& changes, ImportShipper* imports) {
+Task<Status> CheckpointShipper::publish_changes(Changes& changes, ImportShipper* imports) {
   absl::btree_map<PackId, PackUsage> new_packs;
   for (const Manifest& manifest : changes.manifests) {
     for (const PackUsage& usage : manifest.packs) {
       if (usage.live_bytes == 0) {
         // A follower that adopts several checkpoints at once warms the pages of each.
         if (imports == nullptr || changes.has_full_catalog) new_packs.erase(usage.pack);
-      } else if (!catalog_.packs.contains(usage.pack)) {
+      } else if (const auto known = catalog_.packs.find(usage.pack); known == catalog_.packs.end()) {
         new_packs[usage.pack] = usage;
+      } else if (known->second.total_bytes != usage.total_bytes) {
+        co_return standby_.get_lineage().refuse_reused_name(get_pack_key(usage.pack));
       }
     }
   }
@@ -163,30 +230,39 @@ Task<Status> CheckpointShipper::publish_changes(const Changes& changes, ImportSh
     return standby_.write_object(changes.objects[index].key, changes.objects[index].body);
   }));
   FSTORE_CO_RETURN_IF_ERROR(co_await standby_.publish_checkpoint(changes.root));
-  if (changes.has_full_catalog) catalog_ = {};
+  const Catalog previous = changes.has_full_catalog ? std::exchange(catalog_, {}) : Catalog();
   for (const Manifest& manifest : changes.manifests) catalog_.apply_manifest(manifest);
+  if (changes.has_full_catalog) changes.manifests = {subtract_catalog(catalog_, previous)};
+  catalog_.checkpoint = changes.root.checkpoint;
+  has_catalog_ = true;
   progress_.checkpoint_position = changes.root.checkpoint.point.position;
   co_return Status();
+}
+
+void CheckpointShipper::reset_collector(std::optional<GarbageCollector>& collector) {
+  if (collector) schedule_ = collector->get_schedule();
+  collector.reset();
 }
 
 // A collector deletes the unused objects of the terms before that of its root. So it starts only with a checkpoint that
 // the source has had in that term: an earlier one may have successors of an earlier term, which are being copied.
 void CheckpointShipper::update_collector(std::optional<GarbageCollector>& collector, const Changes& changes) {
   const Root root = standby_.get_root().value_or(Root());
-  if (changes.has_full_catalog || root.term != collector_term_) collector.reset();
+  if (root.term != collector_term_) reset_collector(collector);
   if (root.term != changes.root.term) return;
   if (!collector) {
     collector.emplace(standby_.get_store(), standby_.get_roots(), standby_.get_errors(), retention_, root, catalog_,
                       HeldPacks());
     collector->keep_store_check_objects();
+    collector->inherit_schedule(std::exchange(schedule_, {}));
     collector_term_ = root.term;
     return;
   }
-  PackId next_pack = make_pack_id(root.term, 0);
-  if (const auto end = catalog_.packs.lower_bound(kFirstImportPack); end != catalog_.packs.begin()) {
-    next_pack = std::max(next_pack, std::prev(end)->first + 1);
+  for (const Manifest& manifest : changes.manifests) {
+    collector->note_published_checkpoint(root, manifest, make_pack_id(root.term, 0));
   }
-  for (const Manifest& manifest : changes.manifests) collector->note_published_checkpoint(root, manifest, next_pack);
+  // The skipped checkpoints may have ended imports whose packs the standby has.
+  if (changes.has_full_catalog) collector->request_pack_listing();
   collector->note_stored_root(root);
 }
 

@@ -6,14 +6,19 @@
 namespace fstore::copy {
 
 // Copies the checkpoints of the source to a standby, and collects the standby's garbage. After an error other than
-// kNotFound, it must not be used again.
+// kNotFound or kCorrupt, it must not be used again.
 class CheckpointShipper {
  public:
-  CheckpointShipper(StandbyStore& standby, Duration retention, StandbyProgress& progress)
-      : standby_(standby), retention_(retention), progress_(progress) {}
+  // Each collector continues `schedule`, and leaves its own there.
+  CheckpointShipper(StandbyStore& standby, Duration retention, DeletionSchedule& schedule, StandbyProgress& progress)
+      : standby_(standby), retention_(retention), schedule_(schedule), progress_(progress) {}
 
   // Called first.
   Task<Status> load_catalog();
+  // False if the standby has no checkpoint, or a damaged one. It then needs ship_checkpoint().
+  [[nodiscard]] bool has_catalog() const { return has_catalog_; }
+  // Succeeds if no checkpoint of the source contradicts the standby. It writes nothing.
+  Task<Status> check_source();
   [[nodiscard]] const Leases& get_leases() const { return catalog_.leases; }
   // Publishes each checkpoint once `log` has stored the segments before it. Returns only an error: kNotFound if the
   // standby is so far behind that it needs ship_checkpoint().
@@ -31,16 +36,22 @@ class CheckpointShipper {
   };
 
   Task<Result<Changes>> read_changes(Root root);
+  // Returns true if the manifests of `root` continue the standby's checkpoint, and false if that is unknown.
+  Task<Result<bool>> shares_checkpoint(const Root& root);
   // Appends the source's objects to `objects`, and returns the manifests and catalog shards among them, in order.
   Task<Result<std::vector<Manifest>>> read_checkpoint_objects(std::vector<std::string> keys,
                                                               std::vector<PutRequest>& objects);
   // `imports` is null if the log is skipped.
-  Task<Status> publish_changes(const Changes& changes, ImportShipper* imports);
+  // It replaces a full catalog in `changes` with its difference from the previous one.
+  Task<Status> publish_changes(Changes& changes, ImportShipper* imports);
+  void reset_collector(std::optional<GarbageCollector>& collector);
   void update_collector(std::optional<GarbageCollector>& collector, const Changes& changes);
 
   StandbyStore& standby_;
   Duration retention_;
+  DeletionSchedule& schedule_;
   StandbyProgress& progress_;
+  bool has_catalog_ = false;
   Catalog catalog_;  // Of the standby's checkpoint, without the tables.
   Term collector_term_ = 0;
 };

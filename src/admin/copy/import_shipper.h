@@ -25,16 +25,22 @@ class ImportShipper {
   bool take_provided_pack(PackId pack) { return provided_packs_.erase(pack) > 0; }
 
  private:
+  struct CopiedPack {
+    uint32_t total_bytes = 0;
+    std::string etag;  // In the source, before it was read.
+  };
+  using PackEtags = absl::btree_map<PackId, std::string>;
   struct Import {
     bool is_committing = false;
-    absl::btree_map<PackId, uint32_t> total_bytes;  // Of the packs that have been copied.
+    absl::btree_map<PackId, CopiedPack> copied_packs;
     size_t uploaded_count = 0;
     TaskGroup task;
   };
 
+  Task<Result<PackEtags>> list_uploaded_packs(LeaseId id);
   Task<> follow_import(LeaseId id, Import& import);
-  Task<Status> copy_uploaded_packs(std::string prefix, Import& import);
-  Task<Status> copy_uploaded_pack(PackId pack, Import& import);
+  Task<Status> copy_uploaded_packs(LeaseId id, Import& import);
+  Task<Status> copy_uploaded_pack(PackId pack, std::string etag, Import& import);
   void report_progress() const;
 
   StandbyStore& standby_;

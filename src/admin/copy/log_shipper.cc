@@ -4,7 +4,7 @@
 
 #include "storage/format/object_keys.h"
 #include "storage/log/log_objects.h"
-#include "storage/metadata/root_check.h"
+#include "storage/metadata/skipped_terms.h"
 
 namespace fstore::copy {
 namespace {
@@ -33,7 +33,8 @@ std::vector<std::string_view> list_values(const Segment& segment, OperationType 
 }  // namespace
 
 Task<Status> LogShipper::run() {
-  FSTORE_CO_RETURN_IF_ERROR(co_await seal_skipped_terms());
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.retry_request(
+      [this] { return seal_skipped_terms(standby_.get_store(), standby_.get_root().value_or(Root())); }));
   for (bool is_first_round = true;; is_first_round = false) {
     const TimePoint start_time = get_current_time();
     const LogSlot start_slot = next_slot_;
@@ -43,25 +44,6 @@ Task<Status> LogShipper::run() {
     if (is_first_round) spdlog::info("the standby is current at position {}", position_);
     co_await sleep_until(start_time + (next_slot_ == start_slot ? kIdleRoundInterval : kBusyRoundInterval));
   }
-}
-
-// Every ended term of a database has a seal. For the terms whose log was skipped, its sequence does not matter, since
-// no node reads the log before the checkpoint.
-Task<Status> LogShipper::seal_skipped_terms() {
-  const Result<inspect::ObjectSizes> sizes =
-      co_await standby_.retry_request([&] { return inspect::list_all_objects(standby_.get_store(), kLogKeyPrefix); });
-  FSTORE_CO_RETURN_IF_ERROR(sizes);
-  absl::btree_set<Term> sealed_terms;
-  for (const auto& [key, size] : *sizes) {
-    if (const std::optional<LogSlot> slot = parse_log_key(key); slot && is_seal_size(size))
-      sealed_terms.insert(slot->term);
-  }
-  std::vector<LogSlot> slots;
-  for (Term term = get_first_term(standby_.get_root().value_or(Root())); term < next_slot_.term; ++term) {
-    if (!sealed_terms.contains(term)) slots.push_back({term, next_slot_.sequence});
-  }
-  co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,
-                                               [&](size_t index) { return write_seal(standby_, slots[index]); });
 }
 
 // Afterwards the standby has every segment that was committed in the source's store before the call.
@@ -74,6 +56,10 @@ Task<Status> LogShipper::ship_stored_segments() {
   LogCursor cursor(standby_.get_source(), *root, next_slot_, retry_limit_);
   while (true) {
     Result<std::optional<Segment>> segment = co_await cursor.read_segment(position_);
+    if (has_error_code(segment, ErrorCode::kUnavailable)) {
+      // It fails with kCorrupt if the store works, but does not deliver this object.
+      FSTORE_CO_RETURN_IF_ERROR(co_await inspect::read_log_slot(standby_.get_source(), cursor.get_slot()));
+    }
     FSTORE_CO_RETURN_IF_ERROR(segment);
     if (!*segment) co_return co_await wait_for_writes(0);
     FSTORE_CO_RETURN_IF_ERROR(co_await ship_segment(std::move(**segment)));
@@ -106,7 +92,9 @@ Task<Result<bool>> LogShipper::ship_listed_segments(const Root& root) {
 }
 
 Task<Status> LogShipper::ship_segment(Segment segment) {
-  FSTORE_CO_RETURN_IF_ERROR(standby_.check_source_point(segment.header.slot, segment.header.get_gap_start()));
+  SourceLineage& lineage = standby_.get_lineage();
+  FSTORE_CO_RETURN_IF_ERROR(lineage.check_point(segment.header.slot, segment.header.get_gap_start()));
+  FSTORE_CO_RETURN_IF_ERROR(lineage.check_gap({position_, segment.header.previous_position}));
   FSTORE_CO_RETURN_IF_ERROR(co_await seal_terms_before(segment.header.slot.term));
   FSTORE_CO_RETURN_IF_ERROR(co_await copy_attached_packs(segment));
   FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_writes(kUnknownInFlightCount));
@@ -118,7 +106,7 @@ Task<Status> LogShipper::ship_segment(Segment segment) {
                                                         Priority::kControl)),
                      position_});
   ++next_slot_.sequence;
-  standby_.extend_log_end(next_slot_, position_);
+  lineage.extend_log_end(next_slot_, position_);
   co_return co_await apply_leases(segment);
 }
 

@@ -24,7 +24,8 @@ class LogShipper {
         position_(start.position),
         stored_sequence_(start.next_slot.sequence) {}
 
-  // Returns only an error: kNotFound if the source has collected the next segment, or a pack that it attaches.
+  // Returns only an error: kNotFound or kCorrupt if the source has collected or damaged the next segment, or a pack
+  // that it attaches.
   Task<Status> run();
 
   // The standby has all segments before this one.
@@ -36,7 +37,6 @@ class LogShipper {
     Position end_position;
   };
 
-  Task<Status> seal_skipped_terms();
   Task<Status> ship_stored_segments();
   Task<Result<bool>> ship_listed_segments(const Root& root);
   Task<Status> ship_segment(Segment segment);

@@ -17,17 +17,19 @@ constexpr Duration kRestartDelay = 1s;
 class StandbyCopier {
  public:
   StandbyCopier(DatabaseClient& source, DatabaseClient& output, const CopyOptions& options, Duration retention,
-                std::vector<Executor*> verifiers, StandbyProgress& progress)
+                std::vector<Executor*> verifiers, DeletionSchedule& schedule, StandbyProgress& progress)
       : source_(source),
         output_(output),
         options_(options),
         progress_(progress),
         standby_(output.get_store(), source.get_store(), source.get_retry_timeout(), options.concurrency,
                  std::move(verifiers)),
-        checkpoints_(standby_, retention, progress) {}
+        checkpoints_(standby_, retention, schedule, progress) {}
 
   Status open() {
     Result<Root> root = source_.read_root();
+    if (has_error_code(root, ErrorCode::kPreconditionFailed))
+      return standby_.get_lineage().refuse(root.error().message);
     FSTORE_RETURN_IF_ERROR(root);
     FSTORE_RETURN_IF_ERROR(output_.run_task(supervise_task(standby_.open(std::move(*root)), nullptr)));
     is_open_ = true;
@@ -39,14 +41,17 @@ class StandbyCopier {
     FSTORE_RETURN_IF_ERROR(output_.run_task(supervise_task(checkpoints_.load_catalog(), nullptr)));
     FSTORE_RETURN_IF_ERROR(output_.run_task(supervise_task(standby_.load_log_end(), nullptr)));
     while (true) {
-      if (standby_.get_root()) {
+      if (checkpoints_.has_catalog()) {
         const Status status = output_.run_task(supervise_task(ship_changes(), nullptr));
-        if (!has_error_code(status, ErrorCode::kNotFound)) return status;
+        if (get_refusal() || !is_object_lost(status)) return status;
         spdlog::info("skipping to the source's checkpoint: {}", status.error().message);
       }
       FSTORE_RETURN_IF_ERROR(resynchronize());
     }
   }
+
+  // The proof that the source or --to is another database, if there is one.
+  const std::optional<Error>& get_refusal() { return standby_.get_lineage().get_refusal(); }
 
  private:
   // Only this step holds a lease, which expires if the copier is killed or paused.
@@ -70,7 +75,8 @@ class StandbyCopier {
     const Result<Root> newest = co_await standby_.read_source_root();
     FSTORE_CO_RETURN_IF_ERROR(newest);
     const Root root = pinned != nullptr ? pinned->get_root() : *newest;
-    if (const std::optional<Root>& stored = standby_.get_root(); stored && stored->checkpoint == root.checkpoint) {
+    const std::optional<Root>& stored = standby_.get_root();
+    if (stored && stored->checkpoint == root.checkpoint && checkpoints_.has_catalog()) {
       co_return make_error(ErrorCode::kUnavailable, "the source has no later checkpoint");
     }
     if (!standby_.get_root()) FSTORE_CO_RETURN_IF_ERROR(co_await skip_erasures(standby_, root.checkpoint.id));
@@ -79,6 +85,7 @@ class StandbyCopier {
   }
 
   Task<Status> ship_changes() {
+    FSTORE_CO_RETURN_IF_ERROR(co_await checkpoints_.check_source());
     ImportShipper imports(standby_, progress_);
     for (const auto& [id, lease] : checkpoints_.get_leases()) imports.apply_lease(lease);
     LogShipper log(standby_, imports, standby_.get_root().value_or(Root()).checkpoint.point, source_.get_retry_limit(),
@@ -117,10 +124,6 @@ class StandbyCopier {
   bool is_open_ = false;
 };
 
-bool is_permanent(const Error& error) {
-  return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kUnsupported;
-}
-
 }  // namespace
 
 Status follow_database(DatabaseClient& source, const CopyOptions& options, Duration retention,
@@ -129,8 +132,9 @@ Status follow_database(DatabaseClient& source, const CopyOptions& options, Durat
       {.store = options.destination, .retry_timeout = source.get_retry_timeout()}, source.get_interrupt_flag());
   FSTORE_RETURN_IF_ERROR(output);
   VerifierThreads verifiers;
+  DeletionSchedule schedule;
   for (bool has_opened = false;; std::this_thread::sleep_for(kRestartDelay)) {
-    StandbyCopier copier(source, **output, options, retention, verifiers.list_executors(), progress);
+    StandbyCopier copier(source, **output, options, retention, verifiers.list_executors(), schedule, progress);
     Status status = copier.open();
     if (status) {
       has_opened = true;
@@ -143,10 +147,13 @@ Status follow_database(DatabaseClient& source, const CopyOptions& options, Durat
       spdlog::info("the copying has ended: {} is the primary of --to", root->primary_address);
       return {};
     }
+    // Another task may have failed first. A store that does not answer may hide a claim, which explains a differing
+    // seal.
+    if (copier.get_refusal() && (root || is_object_lost(root))) return tl::unexpected(*copier.get_refusal());
     // Credentials can be renewed, but a first copy must not wait for a right that the user lacks.
     const bool is_refused =
         !root && status.error().code == ErrorCode::kPermissionDenied && progress.current_time.load() == kDistantPast;
-    if (is_permanent(status.error()) || is_refused) return status;
+    if (status.error().code == ErrorCode::kUnsupported || is_refused) return status;
     spdlog::warn("{}; starting again", status.error().message);
   }
 }

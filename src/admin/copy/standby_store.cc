@@ -1,11 +1,14 @@
 #include "admin/copy/standby_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/copy/pack_copier.h"
 #include "storage/format/copy_claim.h"
+#include "storage/format/pack_verifier.h"
 #include "storage/format/standby.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/object_update.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
@@ -15,6 +18,7 @@ namespace {
 
 constexpr Duration kClaimPollInterval = 1s;
 constexpr Duration kRootUpdatePollInterval = 5ms;
+constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 // Removes everything that names the source's nodes, and its history, which the standby lacks.
 Root make_standby_root(Root root) {
@@ -27,6 +31,20 @@ Root make_standby_root(Root root) {
   root.history = {};
   root.ages = {};
   return root;
+}
+
+bool has_intact_envelope(std::string_view body) {
+  return std::ranges::any_of(
+      std::array{ObjectType::kSegment, ObjectType::kSeal, ObjectType::kManifest, ObjectType::kPageList},
+      [&](ObjectType type) { return open_envelope(body, type, UINT8_MAX).has_value(); });
+}
+
+// A node that stores a lost segment again may give it another header.
+bool have_same_records(const SharedBytes& first_body, const SharedBytes& second_body) {
+  const Result<Segment> first = decode_segment(first_body);
+  const Result<Segment> second = decode_segment(second_body);
+  return first && second && first->header.previous_position == second->header.previous_position &&
+         encode_value(first->records) == encode_value(second->records);
 }
 
 Task<Status> copy_known_pack(StandbyStore& standby, PackUsage usage) {
@@ -47,12 +65,12 @@ StandbyStore::StandbyStore(ObjectStore& store, ObjectStore& source, Duration ret
 
 Task<Status> StandbyStore::open(Root source_root) {
   if (source_root.stored_format < StoredFormat::k5) {
-    co_return make_error(ErrorCode::kInvalidArgument, "--follow needs stored format 5; run fstore upgrade on --store");
+    co_return lineage_.refuse("--follow needs stored format 5; run fstore upgrade on --store");
   }
   if (source_root.primary_address.empty() || source_root.is_duplicate_at(source_.get_location())) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "--follow needs a source that has had a primary, and --store is a backup, a standby or a "
-                         "duplicate without one");
+    co_return lineage_.refuse(
+        "--follow needs a source that has had a primary, and --store is a backup, a standby or a "
+        "duplicate without one");
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_request([&] { return claim_prefix(source_root); }));
   store_.bind_database(source_root.database_id, source_root.key_namespace);
@@ -65,36 +83,47 @@ Task<Status> StandbyStore::claim_prefix(Root source_root) {
   const std::string key(kRootKey);
   const SharedBytes placeholder = share_bytes(encode_object(CopyClaim{
       .source_database_id = source_root.get_public_id(source_root.location), .nonce = source_root.key_namespace.id}));
-  Result<StoredObject> stored = co_await store_.get_object({key});
+  Result<StoredObject> stored = co_await read_root_object();
   if (has_error_code(stored, ErrorCode::kNotFound)) {
     const Result<std::optional<std::string>> other_key = co_await find_first_key(store_, {});
     FSTORE_CO_RETURN_IF_ERROR(other_key);
     if (*other_key && **other_key != key) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "--to holds other objects, such as '{}'; choose an empty prefix", **other_key);
+      co_return lineage_.refuse(
+          fmt::format("--to holds other objects, such as '{}'; choose an empty prefix", **other_key));
     }
-    FSTORE_CO_RETURN_IF_ERROR(co_await write_object(key, placeholder));
+    // The next read shows whether this or another root has been stored.
+    const Result<std::string> etag = co_await store_.put_object({.key = key, .body = placeholder, .if_absent = true});
+    if (has_error_code(etag, ErrorCode::kPermissionDenied)) FSTORE_CO_RETURN_IF_ERROR(etag);
     stored = co_await store_.get_object({key});
+    if (!stored && !etag) co_return make_error(ErrorCode::kUnavailable, "{}", etag.error().message);
   }
   FSTORE_CO_RETURN_IF_ERROR(stored);
   root_etag_ = stored->etag;
   if (*stored->body == *placeholder) co_return Status();
   if (decode_object<CopyClaim>(*stored->body)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "--to holds another unfinished copy; choose an empty prefix");
+    co_return lineage_.refuse("--to holds another unfinished copy; choose an empty prefix");
   }
   Result<Root> root = decode_object<Root>(*stored->body);
   if (!root) co_return make_error(root.error().code, "object '{}' of --to: {}", key, root.error().message);
   if (!root->primary_address.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "--to holds a database that has had a primary, {}, and may have writes of its own; choose an "
-                         "empty prefix",
-                         root->primary_address);
+    co_return lineage_.refuse(fmt::format(
+        "--to holds a database that has had a primary, {}, and may have writes of its own; choose an empty prefix",
+        root->primary_address));
   }
-  if (!is_standby(*root)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "--to holds a backup, and no standby; choose an empty prefix");
-  }
+  if (!is_standby(*root)) co_return lineage_.refuse("--to holds a backup, and no standby; choose an empty prefix");
   root_ = std::move(*root);
   co_return Status();
+}
+
+// One "not found" may be false, so a listing must confirm it.
+Task<Result<StoredObject>> StandbyStore::read_root_object() {
+  Result<StoredObject> stored = co_await store_.get_object({std::string(kRootKey), {}, Priority::kControl});
+  if (!has_error_code(stored, ErrorCode::kNotFound)) co_return stored;
+  const Result<std::optional<std::string>> key =
+      co_await find_first_key(store_, {.start_after = std::string(kRootKey.substr(0, kRootKey.size() - 1))});
+  FSTORE_CO_RETURN_IF_ERROR(key);
+  if (*key == kRootKey) co_return make_error(ErrorCode::kUnavailable, "{}", stored.error().message);
+  co_return co_await store_.get_object({std::string(kRootKey), {}, Priority::kControl});
 }
 
 Task<Status> StandbyStore::check_root_backups() {
@@ -103,10 +132,10 @@ Task<Status> StandbyStore::check_root_backups() {
   const Result<RootBackups> backups = co_await retry_request([&] { return find_root_backups(store_, root); });
   FSTORE_CO_RETURN_IF_ERROR(backups);
   if (!backups->newer_root) co_return Status();
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "--to has had a primary, {}, although its root is that of a standby; a node that starts there "
-                       "restores the root",
-                       backups->newer_root->primary_address);
+  co_return lineage_.refuse(
+      fmt::format("--to has had a primary, {}, although its root is that of a standby; a node that starts there "
+                  "restores the root",
+                  backups->newer_root->primary_address));
 }
 
 Task<Result<Root>> StandbyStore::read_source_root() {
@@ -116,72 +145,32 @@ Task<Result<Root>> StandbyStore::read_source_root() {
       [&] { return read_object<Root>(source_, {std::string(kRootKey), {}, Priority::kControl}); });
   FSTORE_CO_RETURN_IF_ERROR(root);
   if (root->database_id != source_.get_bound_database_id()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "another database has replaced the one in --store");
+    co_return lineage_.refuse("another database has replaced the one in --store");
   }
-  if (!known) co_return root;
-  if (!is_standby_of(*known, *root)) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "--to holds a standby of another database, {:016x}, or of this one before a repair that lost "
-                         "writes; start a primary on the standby, or choose an empty prefix",
-                         known->get_public_id(known->location));
-  }
-  const uint64_t id = known->checkpoint.id;
-  if (root->term < known->term || root->checkpoint.id < id || root->get_log_floor() < known->get_log_floor() ||
-      (root->retains_checkpoint(id) && root->get_checkpoint_name(id) != known->get_checkpoint_name(id))) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the source was rolled back: it lacks checkpoint {} or term {} of the standby; start a "
-                         "primary on the standby, or choose an empty prefix",
-                         id, known->term);
-  }
+  if (known) FSTORE_CO_RETURN_IF_ERROR(lineage_.check_root(*known, *root));
   co_return root;
 }
 
 Task<Status> StandbyStore::load_log_end() {
   if (!root_) co_return Status();
   const Root root = *root_;
-  extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
+  lineage_.extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
   const auto visit_segment = [this](const Segment& segment) {
-    extend_log_end({segment.header.slot.term, segment.header.slot.sequence + 1}, segment.get_end_position());
+    lineage_.extend_log_end({segment.header.slot.term, segment.header.slot.sequence + 1}, segment.get_end_position());
     return Status();
   };
   const Result<Position> end = co_await retry_request(
       [&] { return replay_log(store_, root, root.checkpoint.point, {}, visit_segment, {Duration()}); });
-  // A resynchronization replaces a damaged log.
+  // LogShipper replaces a damaged segment.
   if (!is_object_lost(end)) FSTORE_CO_RETURN_IF_ERROR(end);
   co_return Status();
-}
-
-void StandbyStore::extend_log_end(LogSlot next_slot, Position position) {
-  log_end_slot_ = std::max(log_end_slot_, next_slot);
-  log_end_position_ = std::max(log_end_position_, position);
-}
-
-// A later term continues from the end of the stored log, unless the store has lost that end.
-Status StandbyStore::check_source_point(LogSlot slot, Position position) const {
-  const bool is_earlier = slot.sequence < log_end_slot_.sequence || position < log_end_position_;
-  return slot.term > log_end_slot_.term && is_earlier ? make_lost_log_error(position) : Status();
-}
-
-Status StandbyStore::check_source_gap(PositionGap gap) const {
-  return gap.start < log_end_position_ && log_end_position_ < gap.end ? make_lost_log_error(gap.start) : Status();
-}
-
-Status StandbyStore::make_lost_log_error(Position source_position) const {
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the source was rolled back or has lost the end of its log: it has continued from position {}, "
-                    "and lacks segments of the standby, which has position {}; start a primary on the standby, or "
-                    "choose an empty prefix",
-                    source_position, log_end_position_);
 }
 
 Task<Status> StandbyStore::wait_for_claim() {
   while (true) {
     co_await sleep_for(kClaimPollInterval);
-    const Result<StoredObject> stored =
-        co_await retry_request([&] { return store_.get_object({std::string(kRootKey), {}, Priority::kControl}); });
-    if (has_error_code(stored, ErrorCode::kNotFound)) {
-      co_return make_error(ErrorCode::kInvalidArgument, "the root of --to was deleted");
-    }
+    const Result<StoredObject> stored = co_await retry_request([&] { return read_root_object(); });
+    if (has_error_code(stored, ErrorCode::kNotFound)) co_return lineage_.refuse("the root of --to was deleted");
     FSTORE_CO_RETURN_IF_ERROR(stored);
     if (const Result<Root> root = decode_object<Root>(*stored->body); root && !root->primary_address.empty()) {
       co_return Status();
@@ -225,7 +214,7 @@ Task<Status> StandbyStore::try_replace_root(const Root& root) {
   }
   root_ = root;
   root_etag_ = std::move(etag);
-  extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
+  lineage_.extend_log_end(root.checkpoint.point.next_slot, root.checkpoint.point.position);
   co_return Status();
 }
 
@@ -239,22 +228,40 @@ Task<Status> StandbyStore::try_write_object(PutRequest request) {
   const Result<std::string> etag = co_await store_.put_object(request);
   if (etag) co_return Status();
   // A store that refuses the condition before it has read the body can close the connection instead of replying.
-  const Status status = co_await compare_object(request.key, request.body);
+  const Status status = co_await reconcile_object(request.key, request.body);
   if (!has_error_code(status, ErrorCode::kNotFound)) co_return status;
   // The collector may free a full store meanwhile.
   const bool is_denied = etag.error().code == ErrorCode::kPermissionDenied;
   co_return make_error(is_denied ? etag.error().code : ErrorCode::kUnavailable, "{}", etag.error().message);
 }
 
-Task<Status> StandbyStore::compare_object(std::string key, SharedBytes body) {
-  // A reply may be damaged in transit.
-  for (int read_count = 0; read_count < inspect::kMaxCorruptReadCount; ++read_count) {
-    const Result<StoredObject> stored = co_await store_.get_object({key});
-    FSTORE_CO_RETURN_IF_ERROR(stored);
-    if (*stored->body == *body) co_return Status();
+// Afterwards the object `key`, which exists, has the contents of `body`.
+Task<Status> StandbyStore::reconcile_object(std::string key, SharedBytes body) {
+  const Result<StoredObject> stored = co_await store_.get_object({key});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  if (*stored->body == *body || have_same_records(stored->body, body)) co_return Status();
+  const std::string stored_key = store_.get_key_namespace().qualify_key(key);
+  const bool is_pack = parse_pack_key(key).has_value();
+  if (!is_pack && has_intact_envelope(*stored->body)) co_return lineage_.refuse_reused_name(stored_key);
+  // The reply may be damaged in transit, and the object may be the seal of a primary.
+  if (!is_pack && !co_await is_damage_stored(store_, key, has_intact_envelope)) {
+    co_return make_error(ErrorCode::kUnavailable, "object '{}' of --to is corrupted in transit", stored_key);
   }
-  co_return make_error(ErrorCode::kPreconditionFailed, "object '{}' of --to differs from that of the source",
-                       store_.get_key_namespace().qualify_key(key));
+  FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store_, {.key = key, .body = body, .if_match_etag = stored->etag}));
+  const Result<StoredObject> replaced = co_await store_.get_object({key});
+  FSTORE_CO_RETURN_IF_ERROR(replaced);
+  if (*replaced->body != *body) {
+    co_return make_error(ErrorCode::kUnavailable, "--to returns other bytes for '{}' than were written", stored_key);
+  }
+  spdlog::info("replaced '{}' of --to, which differed from that of the source", stored_key);
+  co_return Status();
+}
+
+// The directory ends a pack, and has the checksums of its pages.
+Task<bool> StandbyStore::has_source_directory(PackId pack, SharedBytes body) {
+  const ByteRange range{body->size() - kChecksumBytes, kChecksumBytes};
+  const Result<StoredObject> checksum = co_await source_.get_object({get_pack_key(pack), range});
+  co_return checksum && body->ends_with(*checksum->body);
 }
 
 Task<Status> StandbyStore::list_packs(std::string prefix) {
@@ -273,12 +280,14 @@ Task<Status> StandbyStore::copy_packs(std::vector<PackUsage> packs) {
 Task<Result<uint32_t>> StandbyStore::copy_pack(PackId pack, std::optional<uint32_t> total_bytes) {
   const std::string key = get_pack_key(pack);
   if (listed_packs_.erase(pack) > 0) {
-    if (const Result<VerifiedBody> kept = co_await read_pack(store_, pack, total_bytes)) co_return kept->total_bytes;
+    // An earlier run may have copied a pack of another history, which the source has replaced since.
+    const Result<VerifiedBody> kept = co_await read_pack(store_, pack, total_bytes);
+    if (kept && co_await has_source_directory(pack, kept->body)) co_return kept->total_bytes;
   }
   const Result<VerifiedBody> source = co_await retry_request([&] { return read_pack(source_, pack, total_bytes); });
   if (!source) co_return make_error(source.error().code, "'{}' of the source: {}", key, source.error().message);
   FSTORE_CO_RETURN_IF_ERROR(co_await write_object(key, source->body));
-  FSTORE_CO_RETURN_IF_ERROR(co_await retry_request([&] { return compare_object(key, source->body); }));
+  FSTORE_CO_RETURN_IF_ERROR(co_await retry_request([&] { return reconcile_object(key, source->body); }));
   co_return source->total_bytes;
 }
 
@@ -286,7 +295,7 @@ Task<Result<StandbyStore::VerifiedBody>> StandbyStore::read_pack(ObjectStore& st
                                                                  std::optional<uint32_t> total_bytes) {
   const Result<StoredObject> object = co_await store.get_object({get_pack_key(pack)});
   FSTORE_CO_RETURN_IF_ERROR(object);
-  const PackUsage usage{pack, total_bytes ? *total_bytes : inspect::find_directory_offset(*object->body)};
+  const PackUsage usage{pack, total_bytes ? *total_bytes : find_directory_offset(*object->body)};
   const inspect::PackCheck check =
       co_await start_pack_check(*verifiers_[pack % verifiers_.size()], object->body, usage);
   if (!check.problems.empty()) co_return make_error(ErrorCode::kCorrupt, "{}", check.problems.front());

@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "admin/copy/source_lineage.h"
 #include "admin/inspect/store_access.h"
 #include "storage/format/catalog.h"
 #include "storage/metadata/root_tracker.h"
@@ -28,6 +29,7 @@ class StandbyStore {
   [[nodiscard]] size_t get_concurrency() const { return concurrency_; }
   RootTracker& get_roots() { return roots_; }
   ErrorReporter& get_errors() { return errors_; }
+  SourceLineage& get_lineage() { return lineage_; }
   // Absent until the first checkpoint has been published.
   [[nodiscard]] const std::optional<Root>& get_root() const { return root_; }
 
@@ -35,14 +37,8 @@ class StandbyStore {
   Task<Status> check_root_backups();
   // Fails with kInvalidArgument if the source's root does not descend from the standby's.
   Task<Result<Root>> read_source_root();
-  // Finds the end of the standby's log, which the two checks below compare with.
+  // Finds the end of the standby's log, which get_lineage() compares the source with.
   Task<Status> load_log_end();
-  // The standby has, or is about to get, the source's log up to `next_slot` and `position`.
-  void extend_log_end(LogSlot next_slot, Position position);
-  // These two fail with kInvalidArgument if the source lacks a part of the standby's log. The source has a segment that
-  // starts at `slot` and `position`, or a checkpoint that ends there.
-  [[nodiscard]] Status check_source_point(LogSlot slot, Position position) const;
-  [[nodiscard]] Status check_source_gap(PositionGap gap) const;
   // Succeeds once a primary has claimed the standby. Fails if the root stays unreadable for the retry timeout.
   Task<Status> wait_for_claim();
 
@@ -51,7 +47,8 @@ class StandbyStore {
   // `root` is one of the source that retains only checkpoints which the standby has.
   Task<Status> publish_checkpoint(Root root);
 
-  // Fails with kPreconditionFailed if the object exists with other bytes.
+  // It replaces a damaged object, and any pack, which must not be one that the standby's state needs. Another object
+  // with other contents is a proof that the source was rolled back, unless a primary has claimed the standby.
   Task<Status> write_object(std::string key, SharedBytes body, Priority priority = Priority::kBackground);
   // Copies and verifies `packs`. Fails with kNotFound if the source has deleted one.
   Task<Status> copy_packs(std::vector<PackUsage> packs);
@@ -75,12 +72,13 @@ class StandbyStore {
   };
 
   Task<Status> claim_prefix(Root source_root);
+  Task<Result<StoredObject>> read_root_object();
   Task<Status> replace_root(Term term, std::optional<Root> source_root);
   Task<Status> try_replace_root(const Root& root);
   Task<Status> try_write_object(PutRequest request);
-  Task<Status> compare_object(std::string key, SharedBytes body);
+  Task<Status> reconcile_object(std::string key, SharedBytes body);
+  Task<bool> has_source_directory(PackId pack, SharedBytes body);
   Task<Result<VerifiedBody>> read_pack(ObjectStore& store, PackId pack, std::optional<uint32_t> total_bytes);
-  [[nodiscard]] Status make_lost_log_error(Position source_position) const;
 
   ObjectStore& store_;
   ObjectStore& source_;
@@ -92,8 +90,7 @@ class StandbyStore {
   std::optional<Root> root_;
   std::string root_etag_;  // Of `root_`, or of the placeholder.
   bool is_replacing_root_ = false;
-  LogSlot log_end_slot_;
-  Position log_end_position_ = 0;
+  SourceLineage lineage_;
   absl::btree_set<PackId> listed_packs_;
 };
 

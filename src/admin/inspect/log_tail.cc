@@ -4,6 +4,7 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
+#include "storage/format/standby.h"
 #include "storage/log/log_objects.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/history_reader.h"
@@ -59,7 +60,8 @@ class LogReader {
       keys.push_back(get_log_key(slot));
     }
     for (Term term = root_.origins.empty() ? 1 : root_.origins.back().first_term; term < end_term; ++term) {
-      if (!sealed_terms.contains(term)) {
+      // The first primary of a standby adds the seals that the copier has not stored yet.
+      if (!sealed_terms.contains(term) && !is_standby(root_)) {
         findings_.add_problem(get_log_key_prefix(term), "the seal of this term is missing");
       }
     }

@@ -1,6 +1,5 @@
 #include "admin/inspect/pack_check.h"
 
-#include <array>
 #include <numeric>
 
 #include "admin/inspect/catalog_walker.h"
@@ -30,14 +29,6 @@ Result<PackDirectory> decode_directory(std::string_view bytes, const PackUsage& 
 
 ExpectedPage::ExpectedPage(const Subtree& subtree)
     : offset(subtree.page.offset), fingerprint(static_cast<uint32_t>(compute_hash(encode_value(subtree)))) {}
-
-uint32_t find_directory_offset(std::string_view bytes) {
-  const std::array headers = {begin_envelope(PackDirectory::kType, 1), begin_envelope(PackDirectory::kType, 2)};
-  static_assert(PackDirectory::kNewestVersion == 2);
-  size_t offset = bytes.size();
-  while (offset > 0 && std::ranges::count(headers, bytes.substr(offset, headers.front().size())) == 0) --offset;
-  return static_cast<uint32_t>(offset);
-}
 
 PackCheck check_pack(std::string_view bytes, const PackUsage& usage, std::span<const ExpectedPage> expected) {
   const Result<PackDirectory> directory = decode_directory(bytes, usage);

@@ -26,9 +26,6 @@ struct PackCheck {
   uint64_t expected_bytes = 0;  // Of the expected pages that the pack has.
 };
 
-// Guesses PackUsage::total_bytes of a pack that no catalog has yet. check_pack() fails if the guess is wrong.
-uint32_t find_directory_offset(std::string_view bytes);
-
 // Checks the directory and every page of a pack, referenced or not, and that it has each of `expected`, which is
 // sorted.
 PackCheck check_pack(std::string_view bytes, const PackUsage& usage, std::span<const ExpectedPage> expected);

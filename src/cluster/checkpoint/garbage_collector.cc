@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "runtime/base/coverage.h"
 #include "storage/log/log_objects.h"
@@ -82,6 +83,7 @@ void GarbageCollector::note_stored_root(const Root& root) {
   if (end_slot > log_due_times_.back().first) log_due_times_.emplace_back(end_slot, now + retention_);
   while (log_due_times_.size() > 1 && log_due_times_[1].second <= now) log_due_times_.pop_front();
   if (previous.history == root.history) return;
+  if (previous.history.checkpoints.empty()) deletion_scheduled_.notify_all();
   absl::erase_if(held_packs_, [&](const auto& entry) {
     if (root.history.holds_pack(entry.second)) return false;
     release_pack(entry.first);
@@ -100,6 +102,26 @@ void GarbageCollector::note_discarded_import(LeaseId import) {
 }
 
 void GarbageCollector::note_ended_export(LeaseId lease) { note_changed_leases(std::array{Lease{.id = lease}}); }
+
+void GarbageCollector::inherit_schedule(DeletionSchedule schedule) {
+  inherited_due_times_ = std::move(schedule.due_times);
+  for (const auto& entry : std::views::reverse(schedule.log_due_times)) {
+    if (entry.first == log_due_times_.front().first) log_due_times_.pop_front();
+    if (log_due_times_.empty() || entry.first < log_due_times_.front().first) log_due_times_.push_front(entry);
+  }
+}
+
+DeletionSchedule GarbageCollector::get_schedule() const {
+  DeletionSchedule schedule{inherited_due_times_, log_due_times_};
+  for (const Deletion& deletion : deletions_) schedule.due_times[deletion.key] = deletion.due_time;
+  return schedule;
+}
+
+void GarbageCollector::release_unused_packs(std::span<const PackId> packs) {
+  for (const PackId pack : packs) {
+    if (!live_packs_.contains(pack) && !held_packs_.contains(pack)) release_pack(pack);
+  }
+}
 
 void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
   for (const Lease& lease : leases) {
@@ -162,6 +184,7 @@ void GarbageCollector::schedule_deletion(std::string key) {
 
 void GarbageCollector::schedule_deletion(std::string key, TimePoint due_time) {
   if (!scheduled_keys_.insert(key).second) return;
+  if (const auto inherited = inherited_due_times_.extract(key)) due_time = std::min(due_time, inherited.mapped());
   if (due_time < get_next_due_time()) deletion_scheduled_.notify_all();
   deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, &Deletion::due_time),
                     {std::move(key), due_time});
@@ -176,7 +199,11 @@ void GarbageCollector::collect_listed_object(ObjectSummary object) {
   if (const auto name = parse_root_backup_key(object.key); name && name->first <= root_.term) {
     newest_backup_name_ = std::max(newest_backup_name_, *name);
   }
-  if (!is_garbage(object)) return;
+  if (!is_garbage(object)) {
+    if (keeps_store_check_objects_ && pack && get_pack_term(*pack) == root_.term && !live_packs_.contains(*pack))
+      undecided_packs_.push_back(*pack);
+    return;
+  }
   if (pack) {
     release_pack(*pack);
   } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
@@ -325,7 +352,10 @@ Task<> GarbageCollector::run_deletions() {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
     if (errors_.get_fatal_error().is_ready()) co_return;
     const TimePoint now = get_current_time();
-    const bool is_first_backup_due = !backed_up_root_ && !keeps_store_check_objects_;
+    // A repair learns from a backup when the history began.
+    const bool is_first_backup_due =
+        !keeps_store_check_objects_ &&
+        (!backed_up_root_ || (backed_up_root_->history.checkpoints.empty() && !root_.history.checkpoints.empty()));
     if (get_next_due_time() > now && !is_first_backup_due) {
       co_await deletion_scheduled_.wait(get_next_due_time());
     } else if (is_paused_ && is_paused_()) {

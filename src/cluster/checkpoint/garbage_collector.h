@@ -15,6 +15,13 @@
 
 namespace fstore {
 
+// When a collector would have deleted the garbage that it has found.
+struct DeletionSchedule {
+  absl::btree_map<std::string, TimePoint> due_times;  // By key.
+  // The segments before each slot may be deleted from its time on. Both increase.
+  std::deque<std::pair<LogSlot, TimePoint>> log_due_times;
+};
+
 // Deletes objects that no current or future root needs, for its newest checkpoint or its history. An object stays for
 // at least the retention time after the newest checkpoint has stopped needing it.
 //
@@ -48,6 +55,15 @@ class GarbageCollector {
   // For any collector but the primary's, before it suspends. Deleting the object of a store check makes the check start
   // again, so with a retention shorter than a check, no candidate could take over. It also keeps the challenges.
   void keep_store_check_objects() { keeps_store_check_objects_ = true; }
+  // For a collector that replaces another, before it suspends. `schedule` only advances the deletion of the objects
+  // that this one finds to be garbage.
+  void inherit_schedule(DeletionSchedule schedule);
+  [[nodiscard]] DeletionSchedule get_schedule() const;
+  // For any collector but the primary's. Returns the packs that listings have shown since the last call, and that a
+  // later checkpoint of the term may name.
+  std::vector<PackId> take_undecided_packs() { return std::exchange(undecided_packs_, {}); }
+  // No checkpoint after the root's is the first to name one of `packs`.
+  void release_unused_packs(std::span<const PackId> packs);
   // Nothing is deleted while `predicate` returns true.
   void set_pause_predicate(std::function<bool()> predicate) { is_paused_ = std::move(predicate); }
   // The next sweep lists all packs.
@@ -108,6 +124,8 @@ class GarbageCollector {
   // The segments before each slot may be deleted from its time on. Both increase.
   std::deque<std::pair<LogSlot, TimePoint>> log_due_times_;
   PackId next_pack_;
+  std::vector<PackId> undecided_packs_;
+  absl::btree_map<std::string, TimePoint> inherited_due_times_;
   LeaseHolds holds_;
   absl::btree_set<LeaseId> discarded_imports_;
   bool keeps_store_check_objects_ = false;

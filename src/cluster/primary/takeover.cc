@@ -10,15 +10,14 @@
 #include "storage/format/standby.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/root_check.h"
+#include "storage/metadata/skipped_terms.h"
 
 namespace fstore {
 namespace {
 
 // Gives a duplicate, whose log ends at `position`, an id and positions of its own.
 Status separate_from_original(Root& root, std::string_view location, Position position, uint64_t random_bits) {
-  // A standby may lack whole terms of its source. The gap includes their positions, which follow the clock.
-  const Position skipped_count = is_standby(root) ? root.choose_term_gap_length(position, get_wall_time_ms()) : 0;
-  const Result<Position> first_position = root.choose_first_position(position + skipped_count, random_bits);
+  const Result<Position> first_position = root.choose_first_position(position, random_bits);
   FSTORE_RETURN_IF_ERROR(first_position);
   const std::string original_location = root.location;
   const uint64_t original_id = root.get_public_id(original_location);
@@ -59,7 +58,9 @@ Task<Result<StoredRoot>> store_claim(const Replica& replica, Log& log, StoredRoo
     if (claimed) co_return claimed;
     record_rare_branch("candidate lost the root update");
     current = replica.roots.get_last_stored_root();  // The failed update has read it.
-    if (replica.roots.get_newest_root()->term != previous_term || should_abandon_claim()) co_return claimed;
+    // The copier raises the term of a standby.
+    const std::shared_ptr<const Root> newest = replica.roots.get_newest_root();
+    if ((newest->term != previous_term && !is_unclaimed_standby(*newest)) || should_abandon_claim()) co_return claimed;
     record_rare_branch("claim repeated after an update in the same term");
   }
 }
@@ -117,6 +118,11 @@ Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot 
   Result<LogEnd> end = co_await seal_log();
   FSTORE_CO_RETURN_IF_ERROR(end);
   if (Root root = claimed->root; is_standby(root)) {
+    for (Backoff backoff; replica.roots.get_newest_root()->term == root.term; co_await backoff.sleep()) {
+      const Status status = co_await seal_skipped_terms(replica.store, root);
+      if (status) break;
+      replica.errors.report_error("sealing the skipped terms", status.error());
+    }
     FSTORE_CO_RETURN_IF_ERROR(separate_from_original(root, replica.store.get_location(), end->position, nonce));
     claimed = co_await replica.roots.replace_root(std::move(*claimed), std::move(root));
     FSTORE_CO_RETURN_IF_ERROR(claimed);
