@@ -13,6 +13,9 @@ doubles. A false "not found" or an outage thus costs only space. A listing canno
 **Cost.** With a window of 24 hours, the primary reads each segment an estimated two times, with up to 16 background GETs for at most half of the time. That was not measured
 under load. Thinning happens one `--checkpoint-interval` later, or when the reads end.
 
-**Limit.** The pages of those packs are not read, which would take terabytes a day. An object that is lost after thinning costs the positions that depend on it by then.
+**Damaged pages.** At first the pages of those packs were not read. A later tester (a model) flipped one bit of a replaced pack, and thinning then made a restorable position unreadable.
+The verifier now reads each such pack, 8 MiB at a time, and checks every page. By the code, the primary thus reads back about as many bytes as the history holds in packs. That was not measured.
 
-**Tests.** `test_position_after_a_lost_segment_stays_restorable` and `DamagedHistoryTest`.
+**Limit.** An object that is lost after thinning costs the positions that depend on it by then.
+
+**Tests.** `test_position_after_a_lost_segment_stays_restorable`, `test_position_after_a_damaged_page_stays_restorable` and `DamagedHistoryTest`.

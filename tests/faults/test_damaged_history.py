@@ -45,6 +45,22 @@ def test_position_after_a_lost_segment_stays_restorable(cluster):
     run_successfully(cluster, "export", position=position, retry_timeout="2s")
 
 
+def test_position_after_a_damaged_page_stays_restorable(cluster):
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    client = primary.connect()
+    import_table(cluster, b"orders")
+    [key] = cluster.store.list_objects(IMPORTED_PACK_PREFIX)
+    for index in range(8):
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", "key", index))
+    body = cluster.store.get_object(key)
+    cluster.store.put_object(key, bytes([body[0] ^ 1]) + body[1:])
+    import_table(cluster, b"second")
+    position = client.write("ROW.PUT", "orders", "later", "value")
+    import_table(cluster, b"third")
+    wait_until(lambda: "not thinning" in primary.read_log(), "the primary finds the damaged page", 30)
+    run_successfully(cluster, "export", position=position, retry_timeout="2s")
+
+
 def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
     client = cluster.start_primary(create_history="1h").connect()
     import_table(cluster, b"damaged")

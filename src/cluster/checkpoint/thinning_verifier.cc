@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/format/pack_verifier.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kMaxConcurrentReadCount = 16;
 // A larger segment is read alone.
 constexpr size_t kMaxConcurrentSegmentBytes = 2 * kMiB;
+constexpr size_t kMaxConcurrentPackBytes = 8 * kMiB;  // A larger pack is read alone.
 // It doubles with each failure, since a lost object rarely returns.
 constexpr Duration kFirstRetryDelay = 1s;
 // Each import adds a candidate with the same predecessor, whose log is then read again. This delay per verified segment
@@ -41,17 +43,21 @@ Task<Status> verify_catalog(ObjectStore& store, Root root) {
   co_return Status();
 }
 
-// The last byte also shows a truncation.
-Task<Status> probe_packs(ObjectStore& store, std::vector<ReleasedPack> packs) {
-  std::deque<Future<Result<StoredObject>>> probes;
-  for (size_t index = 0; index < packs.size(); ++index, probes.pop_front()) {
-    while (probes.size() < std::min(kMaxConcurrentReadCount, packs.size() - index)) {
-      const ReleasedPack& released = packs[index + probes.size()];
-      probes.push_back(
-          store.get_object({get_pack_key(released.pack), ByteRange{std::max(released.total_bytes, 1U) - 1, 1}}));
+Task<Status> verify_packs(ObjectStore& store, std::vector<ReleasedPack> packs) {
+  std::deque<Future<Result<StoredObject>>> reads;
+  size_t requested_bytes = 0;
+  for (size_t index = 0; index < packs.size(); ++index, reads.pop_front()) {
+    while (reads.size() < std::min(kMaxConcurrentReadCount, packs.size() - index)) {
+      const ReleasedPack& released = packs[index + reads.size()];
+      if (!reads.empty() && requested_bytes + released.total_bytes > kMaxConcurrentPackBytes) break;
+      requested_bytes += released.total_bytes;
+      reads.push_back(store.get_object({get_pack_key(released.pack)}));
     }
-    const Result<StoredObject> object = co_await probes.front();
-    FSTORE_CO_RETURN_IF_ERROR(add_object_key(object.map([](const StoredObject&) {}), get_pack_key(packs[index].pack)));
+    const PackId pack = packs[index].pack;
+    const Result<StoredObject> object = co_await reads.front();
+    const auto verify_pages = [&](const StoredObject& stored) { return verify_pack(pack, *stored.body); };
+    FSTORE_CO_RETURN_IF_ERROR(add_object_key(object.and_then(verify_pages), get_pack_key(pack)));
+    requested_bytes -= packs[index].total_bytes;
   }
   co_return Status();
 }
@@ -135,7 +141,7 @@ Task<Status> ThinningVerifier::verify_dependencies(KeptCheckpoint previous, Kept
       packs.push_back(released);
     }
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await probe_packs(store_, std::move(packs)));
+  FSTORE_CO_RETURN_IF_ERROR(co_await verify_packs(store_, std::move(packs)));
   // Otherwise the catalog was read for `verified`, or `candidate` needs the same objects.
   if (previous.term_starts.front() == verified.term_starts.front() &&
       previous.term_starts.front() != candidate.term_starts.front()) {

@@ -7,8 +7,7 @@
 namespace fstore {
 
 // Thinning makes the positions after a kept checkpoint depend on the one before it. This verifies the objects that they
-// would then need in addition: the log between the two, and the earlier one's catalog and replaced packs. Of the packs,
-// it checks only the presence.
+// would then need in addition: the log between the two, and the earlier one's catalog and replaced packs.
 class ThinningVerifier {
  public:
   using PredecessorIds = absl::btree_map<uint64_t, uint64_t>;
