@@ -29,12 +29,14 @@ def test_first_primary_adds_the_seals_that_the_copier_has_not_stored(cluster, st
     assert verification.returncode == 0, verification.stdout
 
 
-def test_primary_takes_over_although_the_copier_raises_the_term_meanwhile(cluster, standby):
+@pytest.mark.parametrize(("method", "path_part"), [("GET", "/checkpoints/"), ("PUT", "/root")])
+def test_primary_takes_over_although_the_copier_raises_the_term_meanwhile(cluster, standby, method, path_part):
+    """The node is loading the catalog, or has sent its claim."""
     primary = cluster.start_primary()
     copier = Copier(cluster, standby)
     copier.wait_for_position(primary.connect().write("TABLE.CREATE", "orders"), "checkpoint_position")
     gate = start_request_gate(standby)
-    gate.hold_from("GET", "/checkpoints/")
+    gate.hold_from(method, path_part)
     successor = standby.spawn_node("primary", store=format_store_url(gate.port))
     gate.wait_until_holding()
     primary.kill()

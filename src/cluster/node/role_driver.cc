@@ -31,6 +31,9 @@ Task<bool> move_log_to_store(Primary& primary) {
   co_return true;
 }
 
+// The copier raises the term of a standby, which is no claim of another node.
+Term get_claimed_term(const Root& root) { return is_unclaimed_standby(root) ? 0 : root.term; }
+
 }  // namespace
 
 RoleDriver::RoleDriver(const NodeOptions& options, const NodeEnvironment& environment, const Replica& replica,
@@ -83,7 +86,7 @@ RoleObservation RoleDriver::make_observation() const {
   RoleObservation result{get_current_time(), is_draining_, get_current_time() < promotion_deadline_};
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (!root) return result;
-  result.term = root->term;
+  result.term = get_claimed_term(*root);
   result.failed_term_count = root->term - std::min(root->term, get_checkpoint_term(*root));
   if (const auto snapshot = options_.is_promotable() ? replica_.engine.get_snapshot() : nullptr) {
     // A standby has no primary on purpose, and its source may be running.
@@ -247,11 +250,11 @@ Task<> RoleDriver::follow_if_start_fails() {
 }
 
 Task<Status> RoleDriver::claim_term() {
-  const Term term = machine_.get_attempt_term();
   const Result<StoredRoot> current = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(current);
-  if (current->root.term != term || machine_.should_abandon_claim()) {
-    co_return make_error(ErrorCode::kPreconditionFailed, "term {} has a primary", current->root.term);
+  const Term term = current->root.term;
+  if (get_claimed_term(current->root) != machine_.get_attempt_term() || machine_.should_abandon_claim()) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "term {} has a primary", term);
   }
   const std::string_view reason = describe_takeover_reason(machine_.get_takeover_reason());
   record_rare_branch(reason);
@@ -262,6 +265,10 @@ Task<Status> RoleDriver::claim_term() {
       replica_, log_, *current, options_.advertise_address, random_(), candidate_.get_reported_end(),
       [this] { return machine_.should_abandon_claim(); },
       [this] { components_.publisher->record_takeover_progress(); });
+  if (const std::shared_ptr<const Root> newest = replica_.roots.get_newest_root();
+      !leadership && newest->term != term && is_unclaimed_standby(*newest)) {
+    co_return co_await claim_term();
+  }
   FSTORE_CO_RETURN_IF_ERROR(leadership);
   leadership_ = std::move(*leadership);
   co_return Status();

@@ -75,7 +75,8 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  schema_ = {snapshot->names, snapshot->point.next_table_id, snapshot->leases};
+  const TableId min_table_id = replica.roots.get_newest_root()->get_min_table_id();
+  schema_ = {snapshot->names, std::max(snapshot->point.next_table_id, min_table_id), snapshot->leases};
   if (snapshot->point.position > snapshot->checkpoint.point.position) {
     uncheckpointed_.emplace_back(snapshot->point.position,
                                  overlay_shares_.reserve_unowned(snapshot->get_overlay_bytes()));

@@ -58,9 +58,7 @@ Task<Result<StoredRoot>> store_claim(const Replica& replica, Log& log, StoredRoo
     if (claimed) co_return claimed;
     record_rare_branch("candidate lost the root update");
     current = replica.roots.get_last_stored_root();  // The failed update has read it.
-    // The copier raises the term of a standby.
-    const std::shared_ptr<const Root> newest = replica.roots.get_newest_root();
-    if ((newest->term != previous_term && !is_unclaimed_standby(*newest)) || should_abandon_claim()) co_return claimed;
+    if (replica.roots.get_newest_root()->term != previous_term || should_abandon_claim()) co_return claimed;
     record_rare_branch("claim repeated after an update in the same term");
   }
 }
