@@ -15,6 +15,6 @@ directory checksum, and replaces a pack that differs.
 
 **Cost.** Import ids jump by 4,194,304 at such an event. The copier sends one more listing for each import, and one small GET for each pack that it keeps.
 
-**Limit.** A rollback of the store and `fstore log --recover` add no origin, so ids can still repeat after them.
+**Limit.** A rollback of the store adds no origin, so ids can still repeat after it. Ids that follow the clock, as positions do, would have only one value a second in 31 bits.
 
 **Tests.** In `tests/faults/test_reused_names.py`.

@@ -97,3 +97,19 @@ def test_wrong_node_clock_does_not_advance_the_deadline(cluster, tmp_path, injec
     time.sleep(6)  # The takeover, and several periods of --retention.
     run_successfully(cluster, "inspect", verify=True)
     assert not is_row_erased(cluster)
+
+
+@pytest.mark.xfail(reason="a step of both the node's and the store's clock looks like downtime after a purge")
+def test_two_wrong_clocks_do_not_advance_the_deadline(cluster, tmp_path, monkeypatch):
+    set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE)
+    with monkeypatch.context() as patch:
+        for name, value in cluster.node_environment.items():
+            patch.setenv(name, value)
+        cluster.start_store()
+    primary, _ = start_primary_and_purge(cluster, "5min")
+    keep_checkpoint(cluster)
+    assert primary.stop() == 0
+    set_clock_offset(600)
+    cluster.start_primary(**SHORT_RETENTION)
+    time.sleep(8)  # Several periods of --retention.
+    assert not is_row_erased(cluster)

@@ -133,6 +133,20 @@ def test_promoted_standby_does_not_issue_the_import_ids_of_its_source(cluster, s
     assert int(run_successfully(standby, "import", path, stage=True)) > max(lost_ids)
 
 
+@pytest.mark.xfail(reason="no object shows that the store was rolled back, so the next primary skips no import ids")
+def test_rolled_back_store_does_not_issue_an_import_id_again(cluster, tmp_path):
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("products:", [5]))
+    primary = cluster.start_primary()
+    assert primary.stop() == 0
+    objects = read_objects(cluster)
+    restart_primary(primary)
+    lost_id = run_successfully(cluster, "import", path, stage=True)
+    assert primary.stop() == 0
+    replace_objects(cluster, objects)
+    restart_primary(primary)
+    assert run_successfully(cluster, "import", path, stage=True) != lost_id
+
+
 def test_copy_from_before_a_switch_refuses_later_tokens(cluster, standby):
     """Its gap contains that of the switch. The count of earlier gaps makes a binary search probe the inner one."""
     primary = cluster.start_primary()

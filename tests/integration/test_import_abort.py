@@ -47,6 +47,17 @@ def test_abort_finds_a_forgotten_commit_whose_tables_no_checkpoint_has(cluster, 
     run_successfully(cluster, "import", abort=aborted_id)
 
 
+@pytest.mark.xfail(reason="nothing records a commit that precedes the history once its tables are dropped")
+def test_abort_fails_for_a_dropped_import_without_a_history(cluster, tmp_path):
+    primary = cluster.start_primary(create_history="0s")
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [10]))
+    import_id = run_successfully(cluster, "import", path, stage=True, lease="6s").strip()
+    run_successfully(cluster, "import", commit=import_id)
+    wait_until(lambda: run_command(cluster, "import", commit=import_id).returncode == 1, "the commit is forgotten")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.DROP", "a:0"))
+    assert run_command(cluster, "import", abort=import_id).returncode == 1
+
+
 def test_lost_manifest_does_not_prevent_the_abort_of_later_ids(cluster, tmp_path):
     primary = cluster.start_primary()
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [10]))

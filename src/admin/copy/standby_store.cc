@@ -241,6 +241,8 @@ Task<Status> StandbyStore::reconcile_object(std::string key, SharedBytes body) {
   FSTORE_CO_RETURN_IF_ERROR(stored);
   if (*stored->body == *body || have_same_records(stored->body, body)) co_return Status();
   const std::string stored_key = store_.get_key_namespace().qualify_key(key);
+  // A page list is only a hint, which a successor may have written too.
+  if (decode_object<PageList>(*stored->body)) co_return Status();
   const bool is_pack = parse_pack_key(key).has_value();
   if (!is_pack && has_intact_envelope(*stored->body)) co_return lineage_.refuse_reused_name(stored_key);
   // The reply may be damaged in transit, and the object may be the seal of a primary.

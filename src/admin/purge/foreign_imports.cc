@@ -39,7 +39,8 @@ Status skip_lease_ids(DatabaseClient& database, LeaseId last_id) {
   const Result<Root> root = database.read_root();
   FSTORE_RETURN_IF_ERROR(root);
   if (has_issued_lease(*root, last_id)) return {};
-  if (last_id > root->checkpoint.point.next_table_id / kImportTableCount + kMaxSkippedIdCount) {
+  const TableId next_table_id = std::max(root->checkpoint.point.next_table_id, root->get_min_table_id());
+  if (last_id > next_table_id / kImportTableCount + kMaxSkippedIdCount) {
     return make_error(ErrorCode::kPreconditionFailed,
                       "the store has packs of import {}, which this database has not begun; delete them", last_id);
   }
