@@ -16,6 +16,9 @@
 Storing batches before the end of the tail is known needs one new rule. An uncommitted batch in the store is visible to followers, while the old primary could still certify a lower position. So no batch is returned until so many members are sealed that it cannot.
 A segment that ends within its slot is still stored only with proof of the end.
 
+**Measured** once on a loaded machine, with the page store's profile `s3` and three promotable followers: 961 MiB of unstored log on links of 40 MB/s, which need 25 s, were recovered in 41 s and in the first candidate's term.
+Its peak memory rose from 1,135 to 1,349 MiB. An ordinary failover took 0.31 to 0.42 s in three runs, against 0.38 to 0.41 s before.
+
 **Cost.** A hung disk on the first member delays a takeover by 100 ms. A batch that is much larger than those before it can still be sent by all three members.
 
 **Tests.** `tests/cluster/node/generation_recovery_test.cc`, `tests/faults/test_slow_log_recovery.py`, and `QuorumClientTest.NoBatchIsReturnedWhileThePrimaryCanConfirmItsTerm`.

@@ -274,3 +274,15 @@ def test_repair_changes_nothing_without_the_right_to_seal(cluster):
         assert (result.returncode, "cannot seal the log node" in result.stderr) == (1, True), result
         assert cluster.store.get_object("root") == root
         repair_database(cluster, **secure.get_client_options("shop2"))
+
+
+@pytest.mark.xfail(reason="two restarted log nodes cannot prove that neither has an old image of its disk")
+def test_primary_starts_with_two_log_nodes_after_a_power_loss(cluster):
+    primary = start_database(cluster)
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    for node in cluster.log_nodes[:2]:
+        node.restart()
+        node.wait_for_info(role="log-node")
+    successor = cluster.spawn_node("primary")
+    wait_until(lambda: "primary of term" in successor.read_log(), "it takes over", timeout_s=3)
