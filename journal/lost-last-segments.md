@@ -33,8 +33,12 @@ acknowledged write, and started a new primary. It sealed the empty slot, and the
 The first version waited 300 ms for every node. `PausedPrimaryDelaysPromotionBriefly` then exceeded its second, since the paused primary is
 one of them. The old primary has usually been silent for the failover timeout already, so it now gets 100 ms. A killed node refuses the connection, and costs nothing.
 
+An independent tester (a model) then paused the only holder for 2 s while a primary started, and the write was lost. A starting follower served `LATEST` without it in the same way.
+A node that has followed a primary is itself evidence of nearly all segments, but a starting one is none. It now waits 5 s longer for listed nodes other than the old primary, which delays a start beside
+a paused or unreachable node by that time. No timeout covers every pause, and waiting without one would make each follower a single point of failure.
+The test is `test_starting_node_waits_for_a_paused_follower_that_has_the_lost_segments` in `tests/faults/test_log_damage.py`.
+
 ## Limits
 
 - A node is found only if `nodes` lists it, so it must have reached some primary. If `nodes` and its backup are unreadable, only the old primary is asked.
 - A hole that later objects reveal is not filled from other nodes. Readers stop there, as before.
-- A candidate that has itself applied a lost segment does not notice the loss. Its first checkpoint makes the segment unnecessary.

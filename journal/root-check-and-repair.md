@@ -27,8 +27,6 @@ catalog, so that no node starts from the old root once the new manifest hides th
 
 **Not changed.** A late root update of the current term still ends the running nodes. The primary could write its root back, but an S3 tool that rolls the prefix back, root first, looks the same.
 
-**Limit.** A PUT of the marker that is applied after a later refused backup makes the marker wrong until the next attempt. A loss also needs an ignored condition and an unreadable manifest.
-
 ## A second attempt at the triple fault
 
 A late root update, refused backups and a lost newest manifest left no evidence, because the collector had deleted the log. The first attempt had only considered evidence that needs a PUT.

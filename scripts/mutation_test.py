@@ -160,6 +160,23 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(root));", "")],
+    "quorum-hidden-generation": [
+        Edit(
+            "cluster/quorum_log/quorum_log.cc",
+            "if (!generation) co_return Status();",
+            "if (term > 0) co_return Status();",
+        )
+    ],
+    "quorum-switch-meets-seal": [
+        Edit(SWITCHES, "if (is_sealed == false) co_return true;", "if (is_sealed.has_value()) co_return true;")
+    ],
+    "segment-copy": [
+        Edit(
+            "cluster/store_log/seal_guard.cc",
+            "if (segment->header.slot != slot) co_return",
+            "if (slot.term > 0) co_return",
+        )
+    ],
     "quorum-later-generation": [
         Edit("quorum/client/generation_lifecycle.cc", "id.term > term", "term == 0"),
         Edit(SWITCHES, " || is_deposed();", ";"),

@@ -40,6 +40,10 @@ def list_first_term(cluster):
     return sorted(cluster.store.list_objects("log/0000000001/"))
 
 
+def read_node_lists(cluster):
+    return b"".join(map(cluster.store.get_object, cluster.store.list_objects("nodes")))
+
+
 def count_rows(node):
     return node.connect().read_latest("ROW.COUNT", "t")
 
@@ -220,17 +224,56 @@ def test_follower_that_applied_a_damaged_segment_takes_over_from_a_restarted_pri
     assert count_rows(primary) == 40
 
 
+def test_successor_restores_the_lost_segments_that_it_has_applied(cluster):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(create_history="1h", **NO_CHECKPOINTS)
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h", **NO_CHECKPOINTS)
+    write_rows(primary, 5)
+    assert count_rows(successor) == 5
+    primary.kill()
+    keys = list_first_term(cluster)
+    for key in (keys[2], *keys[-2:]):
+        cluster.store.delete_object(key)
+
+    assert successor.connect().call("PROMOTE") == "OK"
+    assert list_first_term(cluster)[:-1] == keys
+    successor.connect().write("ROW.PUT", "t", "later", "value")
+    successor.kill()
+    assert count_rows(cluster.start_primary()) == 6
+
+
+@pytest.mark.parametrize("command", ["primary", "follower"])
+def test_starting_node_waits_for_a_paused_follower_that_has_the_lost_segments(cluster, command):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    holder = cluster.start_follower()
+    write_rows(primary, 1)
+    assert count_rows(holder) == 1
+    wait_until(lambda: holder.address.encode() in read_node_lists(cluster), "the store lists the follower")
+    primary.kill()
+    cluster.store.delete_object(list_first_term(cluster)[-1])
+    holder.pause()
+    node = cluster.spawn_node(command)
+    wait_until(lambda: "loaded checkpoint" in node.read_log(), "the node reads the log")
+    time.sleep(1.5)  # The length of the pause.
+    was_serving = node.has_info(state="serving")
+    holder.resume()
+
+    if command == "primary":
+        node.wait_until_primary()
+        assert count_rows(node) == 1
+    else:
+        assert not was_serving
+        wait_until(lambda: "has applied it" in node.read_log(), "the follower reports the lost segment")
+
+
 @pytest.mark.parametrize("lost_count", [1, 20])
 def test_successor_restores_lost_last_segments_from_a_follower(cluster, lost_count):
     primary = cluster.start_primary(**NO_CHECKPOINTS)
     follower = cluster.start_follower()
     write_rows(primary, lost_count)
     assert count_rows(follower) == lost_count
-
-    def read_node_lists():
-        return b"".join(map(cluster.store.get_object, cluster.store.list_objects("nodes")))
-
-    wait_until(lambda: follower.address.encode() in read_node_lists(), "the store lists the follower")
+    wait_until(lambda: follower.address.encode() in read_node_lists(cluster), "the store lists the follower")
     primary.kill()
     for key in list_first_term(cluster)[1:]:
         cluster.store.delete_object(key)

@@ -13,7 +13,6 @@ def describe_seed(seed, scenario, reason):
     ("seed", "scenario"),
     [
         describe_seed(21057, "log-nodes", "a full store revokes an import whose segment has the time of a slow clock"),
-        describe_seed(93627, "log-nodes", "a write times out while one of three log nodes hangs"),
     ],
 )
 def test_seed_passes(binary, seed, scenario):

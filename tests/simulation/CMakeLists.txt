@@ -8,7 +8,7 @@ add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fau
             router_fleet.cc slow_member_check.cc string_model.cc transfer_client.cc workload.cc
             backup_client.cc clock_faults.cc feed_consumer.cc history_auditor.cc restore_check.cc run_observer.cc
             damage/checkpoint_faults.cc damage/damage_context.cc damage/damage_simulation.cc damage/log_faults.cc
-            damage/log_node_faults.cc
+            damage/ignored_conditions.cc damage/log_node_faults.cc
             damage/rollback_fault.cc damage/root_faults.cc damage/write_ledger.cc
             log_nodes/log_node_check.cc log_nodes/log_node_faults.cc log_nodes/member_auditor.cc)
 target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_copy fstore_history fstore_purge fstore_repair)

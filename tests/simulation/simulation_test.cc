@@ -181,7 +181,8 @@ TEST(SimulationTest, SeedsWithDamagePassAndReachTheirRareBranches) {
   check_seeds(run_damage_simulation, std::identity(), kSeedCount / 3, 10,
               {"lost segment restored from a node", "repair discards writes", "repair keeps all writes",
                "token of a lost write refused", "generation recovered with an accepted loss",
-               "members have trimmed beyond the root"});
+               "members have trimmed beyond the root", "hidden generation restored", "switch stopped by a seal",
+               "replaced segment read from its copy"});
 }
 
 TEST(SimulationTest, SeedReplaysExactly) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "runtime/base/coverage.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/root_backup.h"
 
 namespace fstore::simulation {
@@ -232,8 +233,9 @@ void StoreAuditor::observe_root(const std::string& body) {
   const Checkpoint& checkpoint = root_.checkpoint;
   spdlog::debug("root version {}: term {} of {}, checkpoint {} at position {}, floor {}", root_.version, root_.term,
                 root_.primary_address, checkpoint.id, checkpoint.point.position, root_.get_log_floor());
-  const bool is_successor = root_.version == previous.version + 1 && root_.term >= previous.term &&
-                            root_.stored_format >= previous.stored_format &&
+  const bool opens_generation = root_.generation.is_open() && root_.generation.serial != previous.generation.serial;
+  const bool is_successor = root_.version == previous.version + (opens_generation ? 2 : 1) &&
+                            root_.term >= previous.term && root_.stored_format >= previous.stored_format &&
                             root_.get_log_floor() >= previous.get_log_floor() &&
                             (checkpoint == previous.checkpoint || checkpoint.id == previous.checkpoint.id + 1);
   if (previous.database_id != 0 && !is_successor) {
@@ -338,7 +340,7 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;
     const auto release = release_times_.find(name ? get_manifest_key(*name) : key);
     if (is_cutting && release != release_times_.end() && get_time() - release->second < max_age) continue;
-    const std::optional<LogSlot> slot = parse_log_key(key);
+    const std::optional<LogSlot> slot = parse_log_object_key(key);
     if (slot && (*slot >= root_.checkpoint.point.next_slot || is_seal(*bucket_.get_object({key})->body))) continue;
     return key;
   }

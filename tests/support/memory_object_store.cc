@@ -122,8 +122,8 @@ RequestBehavior MemoryObjectStore::choose_behavior(const StoreRequest& request) 
 }
 
 template <typename T>
-Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::function<Result<T>()> execute) {
-  const RequestBehavior behavior = choose_behavior(request);
+Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, const RequestBehavior& behavior,
+                                                    std::function<Result<T>()> execute) {
   const Promise<Result<T>> promise;
   Executor& executor = bucket_.get_executor();
 
@@ -190,7 +190,10 @@ Future<Result<std::string>> MemoryObjectStore::put_object(PutRequest request) {
     ++state_->traffic.put_count;
     state_->traffic.bytes_written += request.body->size();
   }
-  return submit_request<std::string>({StoreOperation::kPut, request.key, std::nullopt, request.priority},
+  const StoreRequest summary{StoreOperation::kPut, request.key, std::nullopt, request.priority};
+  const RequestBehavior behavior = choose_behavior(summary);
+  if (behavior.ignores_condition) request = {request.key, request.body};
+  return submit_request<std::string>(summary, behavior,
                                      [&bucket = bucket_, request] { return bucket.put_object(request); });
 }
 

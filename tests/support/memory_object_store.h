@@ -91,6 +91,7 @@ struct RequestBehavior {
   Duration response_latency{};                     // From then until its future is ready.
   Duration effect_delay{};
   size_t truncated_bytes = 0;
+  bool ignores_condition = false;  // Of a kPut.
 };
 
 struct FaultRule {
@@ -139,7 +140,12 @@ class MemoryObjectStore final : public ObjectStore {
 
   RequestBehavior choose_behavior(const StoreRequest& request);
   template <typename T>
-  Future<Result<T>> submit_request(StoreRequest request, std::function<Result<T>()> execute);
+  Future<Result<T>> submit_request(StoreRequest request, const RequestBehavior& behavior,
+                                   std::function<Result<T>()> execute);
+  template <typename T>
+  Future<Result<T>> submit_request(const StoreRequest& request, std::function<Result<T>()> execute) {
+    return submit_request<T>(request, choose_behavior(request), std::move(execute));
+  }
 
   MemoryBucket& bucket_;
   std::shared_ptr<State> state_ = std::make_shared<State>();

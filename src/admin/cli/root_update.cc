@@ -22,7 +22,7 @@ Task<Status> ensure_root_is_current(ObjectStore& store, RootTracker& roots) {
 }
 
 // Returns a root that was stored after the backup of `root`.
-Task<Root> back_up_and_read_root(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, const Root& root) {
+Task<Root> back_up_and_read_root(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Root root) {
   for (Backoff backoff;; co_await backoff.sleep()) {
     Status status = co_await store_root_backup(store, root);
     if (status) status = (co_await roots.read_root()).map([](const StoredRoot&) {});
@@ -53,7 +53,9 @@ Task<Status> update_and_back_up_root(ObjectStore& store, RootTracker& roots, Err
     if (updated.primary_address.empty() || updated.is_duplicate_at(store.get_location())) {
       co_return Status();
     }
-    const Root root = co_await back_up_and_read_root(store, roots, errors, updated);
+    // The store may have applied the update over a later root, which this restores.
+    if (!co_await ensure_root_is_current(store, roots)) continue;
+    const Root root = co_await back_up_and_read_root(store, roots, errors, *roots.get_newest_root());
     // Otherwise a repair, which raises the term, may have preceded the backup.
     if (root.term == updated.term ||
         (root.stored_format == updated.stored_format && root.history_window_ms == updated.history_window_ms &&

@@ -22,7 +22,7 @@ bool is_retained(const Root& root, CheckpointName name) {
 }
 
 bool may_be_collected(const std::string& key, const Root& root) {
-  if (const std::optional<LogSlot> slot = parse_log_key(key)) return *slot < root.checkpoint.point.next_slot;
+  if (const std::optional<LogSlot> slot = parse_log_object_key(key)) return *slot < root.checkpoint.point.next_slot;
   if (key.starts_with(kHistoryKeyPrefix)) return key != root.history.held_pack_list_key;
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   return name && !is_retained(root, *name);

@@ -108,7 +108,7 @@ class DeletionWaiter {
 
   [[nodiscard]] bool is_old_metadata(const ObjectSummary& object) const {
     const Checkpoint& first = summary_.first_checkpoint;
-    if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
+    if (const std::optional<LogSlot> slot = parse_log_object_key(object.key)) {
       return *slot < first.point.next_slot && !is_seal_size(object.size);
     }
     const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);

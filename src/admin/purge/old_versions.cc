@@ -57,7 +57,8 @@ class VersionDeleter {
     // Another namespace belongs to an unrelated database, unless `fstore copy` has written this prefix.
     const bool is_own = root_.key_namespace.qualify_key(key) == stored_key;
     if (!is_own && root_.origins.empty()) return false;
-    if (const std::optional<LogSlot> slot = parse_log_key(key)) return !is_own || *slot < root_.get_oldest_log_slot();
+    if (const std::optional<LogSlot> slot = parse_log_object_key(key))
+      return !is_own || *slot < root_.get_oldest_log_slot();
     if (const std::optional<PackId> pack = parse_pack_key(key)) return !is_own || !needs_pack(*pack);
     if (const std::optional<CheckpointName> name = parse_checkpoint_key(key))
       return !is_own || !needs_checkpoint_object(root_, *name, key);

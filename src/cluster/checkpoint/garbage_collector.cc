@@ -151,7 +151,7 @@ bool GarbageCollector::is_import_closed(LeaseId import) const {
 }
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
-  if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
+  if (const std::optional<LogSlot> slot = parse_log_object_key(object.key)) {
     const bool is_seal = is_seal_size(object.size);  // It must stop a deposed primary however late that resumes.
     return !is_seal && *slot < get_listed_log_end();
   }
@@ -206,7 +206,7 @@ void GarbageCollector::collect_listed_object(ObjectSummary object) {
   }
   if (pack) {
     release_pack(*pack);
-  } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
+  } else if (const std::optional<LogSlot> slot = parse_log_object_key(object.key); slot && slot->term > 0) {
     // The queue is bounded, so a retention period for each listed segment would limit the rate of deletions.
     const auto entry = std::ranges::upper_bound(log_due_times_, *slot, {}, &std::pair<LogSlot, TimePoint>::first);
     schedule_deletion(std::move(object.key),

@@ -28,7 +28,8 @@ bool WriteGate::is_primary_changing() const {
   const RoleState state = machine_.get_state();
   // A delayed claim can take effect after the suspension has expired.
   if (state == kLeading && components_.publisher->get_switchover_request_time() != kDistantPast) {
-    return replica_.freshness.has_reported_successor(components_.own_term, kDistantPast);
+    // The report expires, since the store may have replaced that claim with an update of this node.
+    return replica_.freshness.has_reported_successor(components_.own_term, get_current_time() - write_timeout_);
   }
   if (!components_.follower) return state == kSuspended || state == kResigning;
   // The old primary may learn of a planned claim, and close the stream, before this node gets the store's reply.

@@ -94,6 +94,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot 
                                    uint64_t nonce, std::optional<ReportedLogEnd> reported_end,
                                    std::function<bool()> should_abandon_claim, std::function<void()> on_progress) {
   const std::string predecessor_address = current.root.primary_address;
+  const uint64_t predecessor_nonce = current.root.primary_nonce;
   const bool is_duplicate = current.root.is_duplicate_at(replica.store.get_location());
   Result<StoredRoot> claimed = co_await store_claim(replica, log, std::move(current), std::move(address), nonce,
                                                     std::move(should_abandon_claim));
@@ -111,7 +112,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, Log& log, StoredRoot 
                                                : tasks.spawn(verify_claim(replica, claimed->root, on_progress));
   const auto seal_log = [&] {
     return log.seal_earlier_terms({claimed->root, predecessor_address, is_duplicate, reported_end,
-                                   [&] { return wait_until_ready(last_used_id); }, on_progress});
+                                   [&] { return wait_until_ready(last_used_id); }, on_progress, predecessor_nonce});
   };
   Result<LogEnd> end = co_await seal_log();
   FSTORE_CO_RETURN_IF_ERROR(end);

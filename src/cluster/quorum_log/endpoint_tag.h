@@ -20,4 +20,10 @@ inline uint64_t make_first_nonce(EndpointTag tag, uint64_t random_bits) {
   return uint64_t{tag} << 32 | (random_bits & INT32_MAX);
 }
 
+// True if one primary may have used `later_nonce` after `nonce`.
+inline bool follows_nonce(uint64_t later_nonce, uint64_t nonce) {
+  constexpr uint64_t kMaxNonceCount = 1'000'000;  // Of one term.
+  return later_nonce > nonce && later_nonce - nonce < kMaxNonceCount;
+}
+
 }  // namespace fstore

@@ -1,6 +1,11 @@
 #include "cluster/quorum_log/generation_appender.h"
 
 namespace fstore {
+namespace {
+
+constexpr Duration kOldGenerationTimeout = 20ms;
+
+}  // namespace
 
 quorum::GenerationMembers get_generation_members(const Root& root, std::string_view location) {
   return {{root.get_public_id(location), root.generation.term, root.generation.nonce}, root.generation.members};
@@ -21,7 +26,9 @@ GenerationAppender::GenerationAppender(const Replica& replica, Transport& transp
       archiver_(replica.store, replica.errors, database_id_, {root.term, root.generation.first_sequence}, callbacks),
       visible_position_(position),
       current_(std::make_unique<Generation>(*this, get_generation_members(root, replica.store.get_location()),
-                                            root.generation.serial)) {}
+                                            root.generation.serial)) {
+  current_->is_published = true;
+}
 
 AppendedBatch GenerationAppender::append_batch(SegmentHeader header, SegmentBuilder records) {
   FSTORE_CHECK(!new_ || !header.ends_with_cut);
@@ -30,9 +37,11 @@ AppendedBatch GenerationAppender::append_batch(SegmentHeader header, SegmentBuil
   header.slot = archiver_.add_batch(header, records);
   header.closes_previous &= header.slot == new_slot;
   header.is_partial = true;
+  Generation& generation = new_ ? *new_ : *current_;
+  header.in_flight_count = generation.is_published ? 0 : kUnknownInFlightCount;
   unreleased_positions_.push_back(header.previous_position + records.get_record_count());
   SharedBytes bytes = records.finish_segment(header);
-  const quorum::BatchIndex index = (new_ ? new_ : current_)->writer.append_batch(bytes);
+  const quorum::BatchIndex index = generation.writer.append_batch(bytes);
   if (new_) held_batches_.push_back(bytes);
   if (header.ends_with_cut) callbacks_.on_cut(header.slot.sequence + 1, {current_->serial, index + 1});
   return {std::move(bytes), wait_for_commit(batch_count_++)};
@@ -46,7 +55,14 @@ Task<uint64_t> GenerationAppender::start_overlap(quorum::GenerationMembers membe
   co_return first_sequence;
 }
 
-void GenerationAppender::finish_overlap() {
+Task<> GenerationAppender::finish_overlap() {
+  new_->is_published = true;
+  // If the root is rolled back, a takeover may ignore a generation that has only unmarked batches. So those commit on
+  // the old generation or, if that fails, are stored.
+  const uint64_t unmarked_count = batch_count_;
+  const TimePoint deadline = get_current_time() + kOldGenerationTimeout;
+  while (committed_count_ < unmarked_count && get_current_time() < deadline) co_await committed_.wait(deadline);
+  if (committed_count_ < unmarked_count) co_await store_all_batches();
   current_ = std::move(new_);
   held_batches_.clear();
   update_commits();

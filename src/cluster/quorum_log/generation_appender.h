@@ -9,6 +9,10 @@ namespace fstore {
 // The generation of `root`, which is stored at `location`.
 quorum::GenerationMembers get_generation_members(const Root& root, std::string_view location);
 
+// True if the primary knew that a root names the generation when it sent `batch`. A batch has no other use for its
+// `in_flight_count`. Release 0.5.0 marks none.
+inline bool is_generation_published(const SegmentHeader& batch) { return batch.in_flight_count == 0; }
+
 // Commits batches on the members of a generation, and archives them in the store.
 //
 // An *overlap* replaces the generation without a pause. While the root may name the old or the new generation, each
@@ -26,8 +30,8 @@ class GenerationAppender {
   // Returns the sequence of the new generation's first slot, once the store has all earlier slots. It does not resume
   // if the log has been sealed.
   Task<uint64_t> start_overlap(quorum::GenerationMembers members, uint64_t serial);
-  // The root is known to name the new generation.
-  void finish_overlap();
+  // The root is known to name the new generation. It does not resume if the log has been sealed.
+  Task<> finish_overlap();
   // The new generation during an overlap, and otherwise null.
   [[nodiscard]] const quorum::GenerationMembers* find_new_members() const { return new_ ? &new_->members : nullptr; }
 
@@ -52,6 +56,7 @@ class GenerationAppender {
     const quorum::GenerationMembers members;
     const uint64_t serial;
     const uint64_t first_index;  // Among all batches of the appender.
+    bool is_published = false;
     quorum::GenerationWriter writer;
   };
 

@@ -1,8 +1,13 @@
 #include "cluster/quorum_log/quorum_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/quorum_log/generation_recovery.h"
+#include "cluster/quorum_log/hidden_generation.h"
 #include "cluster/quorum_log/switching_appender.h"
 #include "quorum/client/generation_probe.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 
 namespace fstore {
@@ -10,6 +15,8 @@ namespace {
 
 constexpr Duration kMemberTimeout = 1s;
 constexpr Duration kRootPollInterval = 500ms;
+// The replaced roots, which running nodes and backups may have, had serials up to an unknown value.
+constexpr uint64_t kRestoredSerialStep = 1'000'000;
 
 bool has_same_tail(const Root& first, const Root& second) {
   return first.generation.serial == second.generation.serial &&
@@ -29,8 +36,11 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
   const std::function<void()> on_progress = request.on_progress;
   std::optional<GenerationRecovery> recovery;
   if (claim.generation.is_open()) recovery.emplace(replica_, links_, claim, on_progress);
+  const uint64_t predecessor_nonce = request.predecessor_nonce;
   Result<LogEnd> end = co_await StoreLog::seal_earlier_terms(std::move(request));
-  if (!end || !end->generation.is_open()) co_return end;
+  FSTORE_CO_RETURN_IF_ERROR(end);
+  FSTORE_CO_RETURN_IF_ERROR(co_await restore_hidden_generation(claim.term, predecessor_nonce, *end));
+  if (!end->generation.is_open()) co_return end;
 
   // The verification of the claim may have restored a newer root.
   std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
@@ -45,6 +55,47 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
     }
   }
   co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root->term);
+}
+
+bool QuorumLog::is_later_generation(quorum::GenerationId id, const Root& claim, uint64_t predecessor_nonce) const {
+  // Only if the replaced root had the claimed term already, another node has stored the seal before it.
+  const Term last_term = get_last_sealed_term() + 1 == claim.term ? claim.term - 1 : claim.term;
+  const LogGeneration& known = claim.generation;
+  if (id.term > last_term || id.term < std::max(known.term, get_checkpoint_term(claim))) return false;
+  if (id.term == known.term) return follows_nonce(id.nonce, known.nonce);
+  // The others are those of a duplicate in another store.
+  const EndpointTag tag = get_endpoint_tag(id.nonce);
+  return endpoint_tags_.contains(tag) || follows_nonce(id.nonce, make_first_nonce(tag, predecessor_nonce));
+}
+
+Task<Status> QuorumLog::restore_hidden_generation(Term term, uint64_t predecessor_nonce, LogEnd& end) {
+  const std::string location = replica_.store.get_location();
+  StoredRoot current = replica_.roots.get_last_stored_root();
+  const Root claim = current.root;
+  if (claim.term != term)
+    co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", claim.term);
+  if (claim.is_duplicate_at(location)) co_return Status();
+  GenerationSearch search{claim.get_public_id(location), claim.log_nodes.addresses, nullptr, end};
+  search.skips_overlap = claim.generation.is_open() && !claim.generation.is_loss_accepted;
+  search.is_later = [&](quorum::GenerationId id) { return is_later_generation(id, claim, predecessor_nonce); };
+  const std::optional<LogGeneration> generation = co_await find_hidden_generation(links_, std::move(search));
+  if (!generation) co_return Status();
+
+  record_rare_branch("hidden generation restored");
+  spdlog::error("the log nodes continue the log in a generation of term {} that the root does not name; recovering it",
+                generation->term);
+  Root root = claim;
+  root.generation = *generation;
+  root.generation.is_loss_accepted = claim.generation.is_loss_accepted;
+  root.generation.serial = claim.generation.serial + kRestoredSerialStep;
+  const Result<StoredRoot> stored = co_await replica_.roots.replace_root(std::move(current), std::move(root));
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  if (generation->term == term) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "another node has been the primary of term {}", term);
+  }
+  end.generation = stored->root.generation;
+  end.is_proof = false;
+  co_return Status();
 }
 
 Task<std::optional<uint64_t>> QuorumLog::confirm_generation(TimePoint deadline) {

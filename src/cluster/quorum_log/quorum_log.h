@@ -28,6 +28,10 @@ class QuorumLog final : public StoreLog {
   [[nodiscard]] LogStatus get_status() const;
 
  private:
+  [[nodiscard]] bool is_later_generation(quorum::GenerationId id, const Root& claim, uint64_t predecessor_nonce) const;
+  // If the store has replaced a root that named a later generation, it names that one again, in the root and in `end`.
+  Task<Status> restore_hidden_generation(Term term, uint64_t predecessor_nonce, LogEnd& end);
+
   Replica replica_;
   Transport& transport_;
   quorum::MemberLinks links_{transport_};

@@ -7,6 +7,7 @@
 
 #include "quorum/client/generation_probe.h"
 #include "runtime/base/coverage.h"
+#include "storage/log/log_slots.h"
 #include "storage/metadata/root_backup.h"
 
 namespace fstore {
@@ -154,7 +155,11 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
     if (co_await confirm_generations(deadline)) co_return true;
   }
   const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots);
-  co_return stored.map([&](const StoredRoot& current) { return current.root.term == next_slot_.term; });
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  const LogGeneration& generation = stored->root.generation;
+  if (stored->root.term != next_slot_.term) co_return false;
+  if (!generation.is_open() || generation.serial <= generation_.serial) co_return true;
+  co_return (co_await is_log_sealed(generation.first_sequence)).map(std::logical_not());
 }
 
 // During an overlap, a successor may have sealed only the new generation.
@@ -279,8 +284,9 @@ Task<> SwitchingAppender::switch_with_overlap(quorum::GenerationMembers members)
     if (!is_deposed()) co_await switch_with_pause({});
     co_return;
   }
+  if (!co_await confirm_switch(root->generation)) co_return;
   record_rare_branch("generation replaced without a pause");
-  generation_appender_->finish_overlap();
+  co_await generation_appender_->finish_overlap();
   spdlog::info("writes commit on the log nodes {} after an overlap of {} ms", fmt::join(root->generation.members, ", "),
                to_milliseconds(get_current_time() - start_time));
   finish_switch(*root);
@@ -297,15 +303,16 @@ Task<> SwitchingAppender::switch_with_pause(quorum::GenerationMembers members) {
   LogSlot slot = next_slot_;
   if (store_appender_) slot.sequence += batch_count_ - switch_batch_count_;
 
-  LogGeneration generation{generation_.serial + 1};
+  LogGeneration generation = make_closed_generation();
   if (!members.addresses.empty()) {
     generation = {generation.serial, std::move(members.addresses), slot.term, members.id.nonce, slot.sequence};
   }
   std::optional<Root> root = co_await store_generation(generation);
-  if (!root) root = co_await store_generation({generation.serial});
+  if (!root) root = co_await store_generation(make_closed_generation());
   if (!root) co_return;
 
   if (generation_appender_) generation_appender_->commit_all_batches();
+  if (root->generation.is_open() && !co_await confirm_switch(root->generation)) co_return;
   generation_appender_.reset();
   store_appender_.reset();
   next_slot_ = slot;
@@ -354,6 +361,37 @@ Task<std::optional<Root>> SwitchingAppender::store_generation(LogGeneration gene
     record_rare_branch("switch repeated after another update of the root");
   }
   co_return std::nullopt;
+}
+
+// The term and the nonce let a takeover tell the replaced generations from a later one that the root does not name.
+LogGeneration SwitchingAppender::make_closed_generation() const {
+  return {.serial = generation_.serial + 1, .term = next_slot_.term, .nonce = attempt_nonce_};
+}
+
+// A successor reads the root after it has stored its seal, which is never collected. So one that has missed the update
+// has sealed the log before it.
+Task<bool> SwitchingAppender::confirm_switch(LogGeneration generation) {
+  for (Backoff backoff; !is_deposed(); co_await backoff.sleep()) {
+    const Result<bool> is_sealed = co_await is_log_sealed(generation.first_sequence);
+    if (is_sealed == false) co_return true;
+    if (!is_sealed) {
+      replica_.errors.report_error("confirming the term", is_sealed.error());
+    } else if (co_await replica_.roots.read_root() && !is_deposed()) {
+      record_rare_branch("switch stopped by a seal");
+      replica_.errors.report_fatal_error(
+          {ErrorCode::kCorrupt, fmt::format("the store was replaced or rolled back: its root has term {}, although "
+                                            "another node has sealed that term",
+                                            next_slot_.term)});
+      while (true) co_await changed_.wait();
+    }
+  }
+  co_return false;
+}
+
+Task<Result<bool>> SwitchingAppender::is_log_sealed(uint64_t first_sequence) {
+  const uint64_t last_sequence =
+      generation_appender_ ? generation_appender_->get_archiver().get_end_slot().sequence : first_sequence;
+  return find_seal(replica_.store, {next_slot_.term, first_sequence}, last_sequence);
 }
 
 // A root that is restored from an older backup would not name the members that have the last writes.

@@ -15,8 +15,9 @@ namespace fstore {
 // Commits on the configured log nodes while two of them work, and in the store otherwise.
 //
 // Every change is a *switch*: it waits until the store has all earlier batches, and updates the root's generation. That
-// update proves that no other node has taken over, so a switch needs none of the old members. A switch from or to the
-// store pauses the appends. One between two generations is an overlap (see GenerationAppender), and does not.
+// update proves that no other node has taken over, so a switch needs none of the old members. The absence of a seal
+// afterwards proves it again, for a store that ignores If-Match. A switch from or to the store pauses the appends. One
+// between two generations is an overlap (see GenerationAppender), and does not.
 class SwitchingAppender final : public LogAppender {
  public:
   using StatusCallback = absl::AnyInvocable<void(LogStatus)>;
@@ -61,6 +62,12 @@ class SwitchingAppender final : public LogAppender {
   void finish_switch(const Root& root);
   // Returns the stored root. Returns nothing if another node has taken over, or a member is no longer configured.
   Task<std::optional<Root>> store_generation(LogGeneration generation);
+  // For the stored `generation`. Returns false if another node has taken over, and ends this node if the root hides
+  // that.
+  Task<bool> confirm_switch(LogGeneration generation);
+  // Whether a successor had sealed the log before the call. No slot before `first_sequence` has a seal.
+  Task<Result<bool>> is_log_sealed(uint64_t first_sequence);
+  [[nodiscard]] LogGeneration make_closed_generation() const;
   [[nodiscard]] Task<> back_up_root(Root root) const;
 
   // These run while log nodes are or were configured.

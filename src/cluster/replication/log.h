@@ -48,6 +48,7 @@ struct SealRequest {
   // Called when the known end of the log has advanced, never for a retry. Other nodes replace a node whose takeover
   // makes no progress.
   std::function<void()> on_progress;
+  uint64_t predecessor_nonce = 0;
 };
 
 struct BatchLimits {

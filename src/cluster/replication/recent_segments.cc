@@ -3,13 +3,23 @@
 namespace fstore {
 
 void RecentSegments::add_segment(const Segment& segment) {
-  if (segments_.try_emplace(segment.header.slot.sequence, segment.bytes).second) byte_count_ += segment.bytes->size();
+  const LogSlot slot = segment.header.slot;
+  if (segments_.try_emplace(slot.sequence, Entry{slot.term, segment.bytes}).second)
+    byte_count_ += segment.bytes->size();
   while (segments_.size() > 1 && byte_count_ > kMaxBytes) drop_oldest_segment();
 }
 
 std::vector<SharedBytes> RecentSegments::list_segments(uint64_t sequence) const {
   std::vector<SharedBytes> segments;
-  for (; segments_.contains(sequence); ++sequence) segments.push_back(segments_.at(sequence));
+  for (; segments_.contains(sequence); ++sequence) segments.push_back(segments_.at(sequence).bytes);
+  return segments;
+}
+
+std::map<LogSlot, SharedBytes> RecentSegments::map_segments(uint64_t sequence) const {
+  std::map<LogSlot, SharedBytes> segments;
+  for (auto entry = segments_.lower_bound(sequence); entry != segments_.end(); ++entry) {
+    segments.emplace(LogSlot{entry->second.term, entry->first}, entry->second.bytes);
+  }
   return segments;
 }
 
@@ -24,7 +34,7 @@ Task<> RecentSegments::drop_checkpointed_segments(RootTracker& roots) {
 }
 
 void RecentSegments::drop_oldest_segment() {
-  byte_count_ -= segments_.begin()->second->size();
+  byte_count_ -= segments_.begin()->second.bytes->size();
   segments_.erase(segments_.begin());
 }
 

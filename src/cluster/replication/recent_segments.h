@@ -18,13 +18,20 @@ class RecentSegments {
   void add_segment(const Segment& segment);
   // Returns the consecutive segments that start at `sequence`.
   [[nodiscard]] std::vector<SharedBytes> list_segments(uint64_t sequence) const;
+  // Returns all segments from `sequence` on.
+  [[nodiscard]] std::map<LogSlot, SharedBytes> map_segments(uint64_t sequence) const;
   // Runs for the lifetime of the node.
   Task<> drop_checkpointed_segments(RootTracker& roots);
 
  private:
   void drop_oldest_segment();
 
-  std::map<uint64_t, SharedBytes> segments_;  // By sequence.
+  struct Entry {
+    Term term = 0;
+    SharedBytes bytes;
+  };
+
+  std::map<uint64_t, Entry> segments_;  // By sequence.
   size_t byte_count_ = 0;
 };
 

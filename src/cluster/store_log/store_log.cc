@@ -1,5 +1,6 @@
 #include "cluster/store_log/store_log.h"
 
+#include "cluster/store_log/seal_guard.h"
 #include "cluster/store_log/tail_recovery.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
@@ -18,7 +19,7 @@ Task<LogEnd> StoreLog::prove_freshness(std::string own_address) {
   end.is_proof &= !has_open_generation;
   if (!end.is_proof || !asks_nodes) co_return end;
 
-  co_await watcher_.wait_for_replies();
+  co_await watcher_.wait_for_replies(get_extra_query_timeout());
   while (end.is_proof) {
     const LogSlot slot = std::max(end.free_slot, replica_.engine.get_snapshot()->point.next_slot);
     end.position = replica_.engine.get_snapshot()->point.position;
@@ -38,6 +39,10 @@ Task<LogEnd> StoreLog::prove_freshness(std::string own_address) {
   }
   end.time = query_time;
   co_return end;
+}
+
+Duration StoreLog::get_extra_query_timeout() const {
+  return has_followed_primary_ || replica_.roots.get_own_first_slot().term > 0 ? Duration() : kStartingNodeQueryDelay;
 }
 
 Status StoreLog::check_claim_is_newest(const Root& claim, const LogEnd& end) const {
@@ -62,8 +67,10 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
       request.reported_end && snapshot && snapshot->point.position >= request.reported_end->position;
   // Nodes are ahead of the store while a generation is open, whose members have what the store may have lost.
   if (!request.is_duplicate && !has_reported_end && !claim.generation.is_open()) {
-    recovery.query_nodes(request.predecessor_address);
+    recovery.query_nodes(request.predecessor_address, get_extra_query_timeout());
   }
+  if (!request.is_duplicate && !has_reported_end) recovery.check_own_segments();
+  SealGuard guard(replica_, claim);
 
   tailer_.expect_segments_in_flight();
   LogEndHints hints{request.reported_end};
@@ -82,6 +89,13 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
     co_await request.wait_for_verified_claim();
     if (const Term root_term = replica_.roots.get_newest_root()->term; root_term > claim.term) {
       co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
+    }
+    Status status = co_await recovery.restore_own_segments();
+    if (status) status = co_await guard.copy_exposed_segments(slot);
+    if (!status) {
+      replica_.errors.report_error("sealing the log", status.error());
+      co_await backoff.sleep();
+      continue;
     }
     if (slot.term == claim.term) {
       replica_.roots.begin_own_term(slot);
@@ -104,6 +118,8 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
       continue;
     }
 
+    last_sealed_term_ = slot.term;
+    guard.record_attempt(slot);
     const Result<std::string> etag =
         co_await create_log_object(replica_.store, slot, share_bytes(encode_object(Seal())));
     if (etag && slot.term + 1 == claim.term) hints.own_first_slot = {claim.term, slot.sequence};

@@ -9,6 +9,7 @@
 #include "storage/log/log_objects.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -68,6 +69,7 @@ TailRecovery::TailRecovery(const Replica& replica, Transport& transport, const R
       transport_(transport),
       database_id_(claim.database_id),
       nonce_(claim.primary_nonce),
+      log_floor_(claim.get_log_floor()),
       own_address_(claim.primary_address),
       addresses_(tasks_.spawn(read_node_addresses(replica.store))) {}
 
@@ -85,7 +87,8 @@ Task<std::vector<std::string>> read_node_addresses(ObjectStore& store) {
   co_return addresses;
 }
 
-void TailRecovery::query_nodes(std::string predecessor_address) {
+void TailRecovery::query_nodes(std::string predecessor_address, Duration extra_timeout) {
+  extra_timeout_ = extra_timeout;
   queries_ = tasks_.spawn(query_all_nodes(std::move(predecessor_address)));
 }
 
@@ -96,7 +99,7 @@ Task<bool> TailRecovery::query_all_nodes(std::string predecessor_address) {
     if (skipped_addresses.insert(address).second) queries.spawn(query_node(address, timeout));
   };
   start_query(predecessor_address, kPrimaryQueryTimeout);
-  for (const std::string& address : co_await addresses_) start_query(address, kTailQueryTimeout);
+  for (const std::string& address : co_await addresses_) start_query(address, kTailQueryTimeout + extra_timeout_);
   co_await queries.join();
   co_return true;
 }
@@ -108,8 +111,60 @@ Task<> TailRecovery::query_node(std::string address, Duration timeout) {
   if (response) next_slots_[address] = response->reply.next_slot;
 }
 
+Task<Result<std::vector<Segment>>> TailRecovery::find_lost_segments() {
+  std::map<LogSlot, SharedBytes> unlisted = replica_.recent_segments.map_segments(log_floor_);
+  if (unlisted.empty()) co_return std::vector<Segment>();
+  const LogSlot last_slot = unlisted.rbegin()->first;
+  const auto remove_listed_slot = [&](const ObjectSummary& object) {
+    const std::optional<LogSlot> slot = parse_log_key(object.key);
+    if (slot) unlisted.erase(*slot);
+    return slot < last_slot;
+  };
+  const ListRequest request = make_log_list_request(unlisted.begin()->first);
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(replica_.store, request, remove_listed_slot));
+  std::vector<Segment> segments;
+  segments.reserve(unlisted.size());
+  for (auto& [slot, bytes] : unlisted) segments.push_back(decode_segment(std::move(bytes)).value());
+  co_return segments;
+}
+
+Task<Status> TailRecovery::restore_own_segments() {
+  if (!lost_segments_) co_return Status();
+  Result<std::vector<Segment>> segments = co_await *lost_segments_;
+  Status status = segments.map([](const auto&) {});
+  if (status) {
+    // The verification of the claim may have restored a later root.
+    const uint64_t floor = replica_.roots.get_newest_root()->get_log_floor();
+    std::erase_if(*segments, [&](const Segment& segment) { return segment.header.slot.sequence < floor; });
+    status = co_await store_segments(std::move(*segments), "this node");
+  }
+  lost_segments_.reset();
+  if (!status) check_own_segments();
+  co_return status;
+}
+
+// In order, because a reader takes a segment for proof that earlier ones were stored.
+Task<Status> TailRecovery::store_segments(std::vector<Segment> segments, std::string source) {
+  for (const Segment& segment : segments) {
+    const Result<std::string> etag = co_await create_log_object(replica_.store, segment.header.slot, segment.bytes);
+    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {
+      // An earlier attempt may have stored it. Any other occupant is a seal, behind which no segment belongs.
+      const Result<StoredObject> occupant =
+          co_await replica_.store.get_object({get_log_key(segment.header.slot), {}, Priority::kControl});
+      FSTORE_CO_RETURN_IF_ERROR(occupant);
+      if (*occupant->body == *segment.bytes) continue;
+      break;
+    }
+    FSTORE_CO_RETURN_IF_ERROR(etag);
+    record_rare_branch("lost segment restored from a node");
+    spdlog::error("the store had lost '{}'; restored it from {}", get_log_key(segment.header.slot), source);
+  }
+  co_return Status();
+}
+
 Task<Result<bool>> TailRecovery::restore_segments(LogSlot free_slot) {
   co_await queries_.wait_until_ready(get_current_time() + kNodeAddressTimeout);
+  if (addresses_.is_ready()) co_await queries_.wait_until_ready(get_current_time() + extra_timeout_);
   Result<bool> may_seal = true;
   for (const auto next_slots = next_slots_; const auto& [address, next_slot] : next_slots) {
     if (!is_ahead_of(next_slot, free_slot)) continue;
@@ -143,16 +198,10 @@ Task<Result<bool>> TailRecovery::restore_from_node(std::string address, LogSlot 
   }
   if (segments.empty()) co_return make_error(ErrorCode::kNotFound, "it no longer has the segment");
   if (segments.front().header.slot.term != free_slot.term) co_return true;  // The lost object is a seal.
-  // In order, because a reader takes a segment for proof that earlier ones were stored.
-  for (const Segment& segment : segments) {
-    if (segment.header.slot.term != free_slot.term) break;
-    const std::string key = get_log_key(segment.header.slot);
-    const Result<std::string> etag = co_await create_log_object(replica_.store, segment.header.slot, segment.bytes);
-    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) break;
-    FSTORE_CO_RETURN_IF_ERROR(etag);
-    record_rare_branch("lost segment restored from a node");
-    spdlog::error("the store had lost '{}'; restored it from the node at {}", key, address);
-  }
+  const auto term_end = std::ranges::find_if(
+      segments, [&](const Segment& segment) { return segment.header.slot.term != free_slot.term; });
+  std::vector<Segment> lost_segments(segments.begin(), term_end);
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_segments(std::move(lost_segments), "the node at " + address));
   co_return false;
 }
 

@@ -13,6 +13,9 @@ namespace fstore {
 
 // A paused or unreachable node delays a seal, or the first proof from the store, by this time.
 inline constexpr Duration kTailQueryTimeout = 300ms;
+// And by this much more on a node that has not been in contact with a primary since it started. It has only read the
+// store, so it is no evidence of the last segments itself.
+inline constexpr Duration kStartingNodeQueryDelay = 5s;
 // The old primary has usually been silent for much longer already.
 inline constexpr Duration kPrimaryQueryTimeout = 100ms;
 // For an object `nodes` that the store does not deliver.
@@ -41,12 +44,19 @@ class TailRecovery {
   TailRecovery(const Replica& replica, Transport& transport, const Root& claim);
 
   // Starts to ask the nodes where their logs end. Called after the claim, when no further write can be acknowledged.
-  void query_nodes(std::string predecessor_address);
+  // `extra_timeout` applies to all but the predecessor.
+  void query_nodes(std::string predecessor_address, Duration extra_timeout);
+  // Starts to look for the segments that this node has applied, since it will not read their slots again.
+  void check_own_segments() { lost_segments_ = tasks_.spawn(find_lost_segments()); }
+  // Stores those that are missing. After an error, the caller repeats the call.
+  Task<Status> restore_own_segments();
   // Stores the segments from `free_slot` on that another node has applied. Returns true if no node has any, so that
   // the slot may be sealed. Otherwise, and after an error, the caller finds the end of the log again.
   Task<Result<bool>> restore_segments(LogSlot free_slot);
 
  private:
+  Task<Result<std::vector<Segment>>> find_lost_segments();
+  Task<Status> store_segments(std::vector<Segment> segments, std::string source);
   Task<bool> query_all_nodes(std::string predecessor_address);
   Task<> query_node(std::string address, Duration timeout);
   // The result is that of restore_segments().
@@ -56,10 +66,13 @@ class TailRecovery {
   Transport& transport_;
   uint64_t database_id_;
   uint64_t nonce_;
+  uint64_t log_floor_;
   std::string own_address_;
+  Duration extra_timeout_{};
   std::map<std::string, LogSlot> next_slots_;  // By address.
   TaskGroup tasks_;
   Future<std::vector<std::string>> addresses_;
+  std::optional<Future<Result<std::vector<Segment>>>> lost_segments_;
   Future<bool> queries_ = make_ready_future(true);
 };
 

@@ -92,11 +92,15 @@ Task<bool> TailWatcher::wait_for_query(const WatchedNode& node) {
   co_return is_queried();
 }
 
-Task<> TailWatcher::wait_for_replies() {
+Task<> TailWatcher::wait_for_replies(Duration extra_timeout) {
   co_await address_update_.wait_until_ready(address_read_time_ + kNodeAddressTimeout);
   while (true) {
     TimePoint deadline = kDistantPast;
-    for (const auto& [address, node] : nodes_) deadline = std::max(deadline, node.reply_deadline.value_or(deadline));
+    for (const auto& [address, node] : nodes_) {
+      const bool is_primary = address == replica_.roots.get_newest_root()->primary_address;
+      if (node.reply_deadline)
+        deadline = std::max(deadline, *node.reply_deadline + (is_primary ? Duration() : extra_timeout));
+    }
     if (deadline <= get_current_time()) co_return;
     co_await answered_.wait(deadline);
   }

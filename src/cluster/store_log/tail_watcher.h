@@ -18,7 +18,8 @@ class TailWatcher {
 
   // Starts to ask every node that the store names, except the one at `own_address`.
   void query_nodes(const std::string& own_address);
-  Task<> wait_for_replies();
+  // `extra_timeout` applies to all nodes but the primary.
+  Task<> wait_for_replies(Duration extra_timeout);
   // Returns the nodes that have applied a segment at `free_slot` or later.
   [[nodiscard]] std::vector<std::string> list_nodes_ahead_of(LogSlot free_slot) const;
   // Fails unless the node at `address` finds `slot` in its store, or has stopped.

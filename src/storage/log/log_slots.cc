@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/base/coverage.h"
 #include "storage/format/object_keys.h"
 #include "storage/log/log_objects.h"
 #include "storage/object_store/listing.h"
@@ -28,6 +29,19 @@ Result<SlotContent> classify_probe(const Result<StoredObject>& object) {
   return decode_object<Seal>(*object->body) ? SlotContent::kSeal : SlotContent::kSegment;
 }
 
+bool holds_seal(const Result<StoredObject>& object) {
+  return object && is_seal_size(object->body->size()) && decode_object<Seal>(*object->body);
+}
+
+// Returns `seal` unless the segment in `slot` has a copy.
+Task<Result<StoredObject>> read_copy_or_seal(ObjectStore& store, LogSlot slot, StoredObject seal, Priority priority,
+                                             size_t max_byte_count) {
+  Result<StoredObject> copy = co_await store.get_object({get_segment_copy_key(slot), {}, priority, max_byte_count});
+  if (has_error_code(copy, ErrorCode::kNotFound)) co_return seal;
+  if (copy) record_rare_branch("replaced segment read from its copy");
+  co_return copy;
+}
+
 tl::unexpected<Error> make_divergence_error(LogSlot slot, LogSlot other) {
   return make_error(ErrorCode::kCorrupt,
                     "object '{}' shows that term {} ended before sequence {}, up to which its segments were read; the "
@@ -50,7 +64,9 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
   };
   if (includes_slot(root.checkpoint) ||
       std::ranges::any_of(root.history.checkpoints, includes_slot, &KeptCheckpoint::checkpoint)) {
-    co_return co_await read;
+    Result<StoredObject> object = co_await read;
+    if (!holds_seal(object)) co_return object;
+    co_return co_await read_copy_or_seal(store, slot, *object, priority, max_byte_count);
   }
 
   const bool may_be_collected = slot < root.get_oldest_log_slot();
@@ -58,8 +74,16 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
   std::optional<Future<Result<StoredObject>>> probe;
   if (root.term > slot.term) probe = start_probe(store, next_term_slot, priority);
   Result<StoredObject> object = co_await read;
-  const bool is_segment = object && !decode_object<Seal>(std::string_view(*object->body).substr(0, kEnvelopeBytes + 1));
-  if (!is_segment && (!probe || may_be_collected || !has_error_code(object, ErrorCode::kNotFound))) co_return object;
+  if (holds_seal(object)) {
+    // The next term may have begun at the late seal, before the copy was stored.
+    if (!probe) probe = start_probe(store, next_term_slot, priority);
+    Result<StoredObject> copy = co_await read_copy_or_seal(store, slot, *object, priority, max_byte_count);
+    if (holds_seal(copy)) co_return object;
+    const Result<SlotContent> content = classify_probe(co_await *probe);
+    FSTORE_CO_RETURN_IF_ERROR(content);
+    co_return *content == SlotContent::kEmpty ? copy : object;
+  }
+  if (!object && (!probe || may_be_collected || !has_error_code(object, ErrorCode::kNotFound))) co_return object;
   if (!probe) probe = start_probe(store, next_term_slot, priority);
   const Result<SlotContent> content = classify_probe(co_await *probe);
   FSTORE_CO_RETURN_IF_ERROR(content);
@@ -72,6 +96,15 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
     if (*previous == SlotContent::kSegment) co_return make_divergence_error(slot, previous_slot);
   }
   co_return StoredObject{.body = share_bytes(encode_object(Seal()))};
+}
+
+Task<Result<bool>> find_seal(ObjectStore& store, LogSlot slot, uint64_t last_sequence) {
+  for (; slot.sequence <= last_sequence; ++slot.sequence) {
+    const Result<SlotContent> content = classify_probe(co_await start_probe(store, slot, Priority::kControl));
+    FSTORE_CO_RETURN_IF_ERROR(content);
+    if (*content != SlotContent::kSegment) co_return *content == SlotContent::kSeal;
+  }
+  co_return false;
 }
 
 Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& root, LogSlot slot,
@@ -91,15 +124,20 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
   ListRequest request = make_log_list_request({slot.term, slot.sequence - earlier_count});
   Status status;
   bool has_next_page = false;
+  std::set<LogSlot> copied_slots;
+  std::set<LogSlot> earlier_seals;
   const auto add_page = [&](const ObjectListing& page) {
     for (const ObjectSummary& object : page.objects) {
+      if (const std::optional<LogSlot> copied = parse_segment_copy_key(object.key)) copied_slots.insert(*copied);
       const std::optional<LogSlot> other = parse_log_key(object.key);
       if (!other || other->term < slot.term || other->sequence < min_sequence) continue;
       const bool is_seal = is_seal_size(object.size);
       if (other->sequence >= slot.sequence) {
         listing.in_flight_counts_.emplace(*other, is_seal ? 0 : kUnknownInFlightCount);
         if (is_seal) listing.seals_.insert(*other);
-      } else if (other->term <= listing.root_term_ && (other->term > slot.term || is_seal)) {
+      } else if (other->term == slot.term) {
+        if (is_seal && other->term <= listing.root_term_) earlier_seals.insert(*other);
+      } else if (other->term <= listing.root_term_) {
         status = make_divergence_error(slot, *other);
         return false;
       }
@@ -109,6 +147,11 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
   };
   FSTORE_CO_RETURN_IF_ERROR(co_await visit_pages(store, std::move(request), add_page));
   FSTORE_CO_RETURN_IF_ERROR(status);
+  for (const LogSlot copied : copied_slots) {
+    earlier_seals.erase(copied);
+    if (listing.seals_.erase(copied) > 0) listing.in_flight_counts_[copied] = kUnknownInFlightCount;
+  }
+  if (!earlier_seals.empty()) co_return make_divergence_error(slot, *earlier_seals.begin());
 
   const Term last_term = listing.in_flight_counts_.empty() ? 0 : listing.in_flight_counts_.rbegin()->first.term;
   if (!has_next_page && store.get_key_namespace().id == 0)

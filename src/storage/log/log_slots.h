@@ -15,10 +15,14 @@ namespace fstore {
 bool proves_slot_written(LogSlot slot, LogSlot other, uint64_t in_flight_count);
 
 // Returns the unverified object in `slot`, or a seal if the next term has an object of the same sequence: the stored
-// seal has then been lost, or overwritten with a segment that was never committed. `root` may be outdated, and is used
+// seal has then been lost, or overwritten with a segment that was never committed. If a late seal has replaced a
+// committed segment instead, it returns that segment's copy. `root` may be outdated, and is used
 // only until the first suspension. See GetRequest for `max_byte_count`.
 Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root, LogSlot slot, Priority priority,
                                            size_t max_byte_count = SIZE_MAX);
+
+// Follows the segments from `slot` up to `last_sequence`, and returns whether they end at a seal.
+Task<Result<bool>> find_seal(ObjectStore& store, LogSlot slot, uint64_t last_sequence);
 
 // Decides where the log ends. A "not found" cannot: it may be false, or the effect of a lost object.
 //

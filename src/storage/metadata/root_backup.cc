@@ -48,6 +48,7 @@ bool is_backup_newer(const Root& backup, const Root& root) {
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
   return backup.term > root.term || backup.version > root.version ||
+         backup.generation.serial > root.generation.serial ||
          (backup.version == root.version && backup.term != root.term);
 }
 

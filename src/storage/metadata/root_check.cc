@@ -10,6 +10,7 @@
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
 #include "storage/format/standby.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
@@ -60,6 +61,10 @@ Task<Result<LastManifest>> find_last_manifest(ObjectStore& store, Root root) {
 Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
   ListRequest request = make_log_list_request(slot);
   const auto advance_slot = [&](const ObjectSummary& object) {
+    // The copy follows the late seal that has replaced its segment.
+    if (parse_segment_copy_key(object.key) == LogSlot{slot.term - 1, slot.sequence}) {
+      slot = {slot.term - 1, slot.sequence + 1};
+    }
     const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
     // A running primary's log can grow faster than it is listed.
     if (listed_slot >= end) return false;
@@ -73,13 +78,33 @@ Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogS
   co_return slot.sequence < end.sequence ? std::optional(slot) : std::nullopt;
 }
 
+// A late PUT can undo the deletion of the marker, which follows the next checkpoint of `term` and precedes the deletion
+// of the first segment. A checkpoint need not have a segment.
+Task<Result<bool>> is_marker_credible(ObjectStore& store, const Root& root, Term term) {
+  const auto start_probe = [&](std::string key) {
+    return store.get_object({std::move(key), ByteRange{0, 1}, Priority::kControl});
+  };
+  Future<Result<StoredObject>> page_list_probe = start_probe(get_page_list_key({term, root.checkpoint.id + 1}));
+  const Result<StoredObject> marker = co_await start_probe(std::string(kRootBackupMarkerKey));
+  const Result<StoredObject> page_list = co_await page_list_probe;
+  if (marker && page_list && marker->modification_time_ms &&
+      marker->modification_time_ms <= page_list->modification_time_ms) {
+    co_return true;
+  }
+  co_return co_await has_first_segment(store, root, root.checkpoint.point.next_slot);
+}
+
 // The manifest `last` follows the checkpoint of `root`. Either it was never published, or `root` is outdated.
 // `is_uncollected` means that no collector has deleted an object of `root`.
 Task<Status> check_later_manifest(ObjectStore& store, const Root& root, LastManifest last, bool is_uncollected,
                                   RootCheckOptions options) {
   const std::string key = get_manifest_key(last.name);
   const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
-  if (!manifest && is_uncollected) co_return Status();
+  if (!manifest && is_uncollected) {
+    const Result<bool> is_credible = co_await is_marker_credible(store, root, last.name.term);
+    FSTORE_CO_RETURN_IF_ERROR(is_credible);
+    if (*is_credible) co_return Status();
+  }
   if (!manifest) {
     Error error =
         make_refusal(root, fmt::format("the newer '{}' is unreadable ({})", key, manifest.error().message)).value();

@@ -244,7 +244,9 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   if (const MutexLock lock(mutex_); last_stored_ && last_stored_->root.version > base.version) expected = *last_stored_;
   if (has_conflict(expected.root, update, base)) co_return make_conflict_error(expected.root);
   for (Backoff backoff;; co_await backoff.sleep()) {
-    root.version = expected.root.version + 1;
+    // No update that the store applies over a new generation may have its version, or the name of its backup.
+    const bool opens_generation = update.generation.is_open() && update.generation.serial != base.generation.serial;
+    root.version = expected.root.version + (opens_generation ? 2 : 1);
     merge_settings(root, update, base, expected.root);
     if (root.stored_format >= StoredFormat::k4 && root.location.empty()) root.location = store_.get_location();
     {

@@ -76,7 +76,7 @@ TEST_F(IdentityTest, CopyAtAddressOfCrashedPrimaryDoesNotDelayFailover) {
   get_node(1).pause();  // It would take over at the first refused connection.
   get_node(0).crash();
   create_copy(kPrimary, get_node(0).get_address()).start();
-  run_for(500ms);
+  run_for(5500ms);  // The starting node waits for the paused one.
   EXPECT_EQ(run_on_copy({"ROW.PUT", "t", "k", "of the copy"}).get_error_code(), "");
   EXPECT_EQ(run_read(2, {"ROW.GET", "t", "k", "LATEST"}), R"("copied")");
   EXPECT_THAT(run_command(2, {"ROW.PUT", "t", "k", "v"}).value.text, HasSubstr("READONLY primary=unknown"));

@@ -122,10 +122,19 @@ TEST_F(LostTailTest, CandidateWaitsWhileFollowerCannotProveItsStore) {
 }
 
 TEST_F(LostTailTest, PausedFollowerDelaysTakeoverBriefly) {
+  options_.roles[2] = StartupRole::kPromotableFollower;
+  start_cluster();
+  lose_rows(0);
+  ASSERT_TRUE(run_until([&] { return read_stored_root().term == 2; }));
+  EXPECT_TRUE(run_until([&] { return get_node(2).is_primary(); }, 400ms));
+}
+
+TEST_F(LostTailTest, StartingNodeWaitsLongerForPausedFollower) {
   start_cluster();
   lose_rows(0);
   get_node(0).restart();
   ASSERT_TRUE(run_until([&] { return read_stored_root().term == 2; }));
+  EXPECT_FALSE(run_until([&] { return get_node(0).is_primary(); }, 5s));
   EXPECT_TRUE(run_until([&] { return get_node(0).is_primary(); }, 400ms));
 }
 

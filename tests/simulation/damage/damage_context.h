@@ -38,6 +38,8 @@ struct DamageContext {
   WriteLedger ledger;
   std::vector<Root> roots;  // In the order of their versions.
   StoredBodies lost_objects;
+  // If set, it sees each request of a node, by index, after `store_faults`.
+  std::function<void(size_t, const StoreRequest&, RequestBehavior&)> request_hook;
   Remedy remedy = Remedy::kNone;
   bool may_accept_loss = false;  // The operator may also have to run `fstore log --recover`.
 };
@@ -59,6 +61,11 @@ Task<> make_object_undeliverable(DamageContext& context);
 // log_node_faults.cc
 Task<> lose_log_disks(DamageContext& context);
 Task<> lose_log_disks_after_shutdown(DamageContext& context);
+// ignored_conditions.cc
+Task<> hide_generation(DamageContext& context);
+Task<> ignore_condition_of_switch(DamageContext& context);
+Task<> apply_late_seal(DamageContext& context);
+Task<> ignore_any_condition(DamageContext& context);
 // rollback_fault.cc
 Task<> roll_back_store(DamageContext& context);
 

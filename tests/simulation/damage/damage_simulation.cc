@@ -33,7 +33,11 @@ constexpr auto kFaults =
                                 {"undeliverable object", make_object_undeliverable},
                                 {"rollback", roll_back_store},
                                 {"lost log disks", lose_log_disks, true},
-                                {"lost log disks after a shutdown", lose_log_disks_after_shutdown, true}});
+                                {"lost log disks after a shutdown", lose_log_disks_after_shutdown, true},
+                                {"hidden generation", hide_generation, true},
+                                {"ignored condition of a switch", ignore_condition_of_switch, true},
+                                {"late seal", apply_late_seal},
+                                {"ignored condition", ignore_any_condition}});
 
 // Term 0 holds only probes.
 bool is_data_key(const std::string& key) {
@@ -89,6 +93,7 @@ class DamageSimulation final : private DamageContext {
 
   void intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior) {
     store_faults.choose_behavior(index, request, behavior);
+    if (request_hook) request_hook(index, request, behavior);
     if (request.operation != StoreOperation::kDelete || !is_data_key(request.key)) return;
     deleted_key_ = request.key;
     if (cluster.get_node(index).get_fatal_error()) {

@@ -1,5 +1,7 @@
 #include "simulation/damage/write_ledger.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/base/coverage.h"
@@ -29,7 +31,10 @@ Task<bool> WriteLedger::write_row(size_t node_index) {
     const CommandLine creation{"TABLE.CREATE", "t"};
     co_await send_command(node_index, creation);
   }
-  if (!response.get_error_code().empty()) co_return false;
+  if (!response.get_error_code().empty()) {
+    spdlog::debug("node{} replied {} to a write", node_index, response.value.to_string());
+    co_return false;
+  }
   const Position position = response.get_position().value_or(0);
   if (std::ranges::count(rows_, position, &AcknowledgedRow::position) > 0) {
     verdict_.report_violation("reused-position", "node{} acknowledged position {} again", node_index, position);

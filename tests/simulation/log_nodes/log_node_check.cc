@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/base/coverage.h"
 
@@ -31,12 +32,14 @@ Status LogNodeCheck::check_members() const {
     return make_error(ErrorCode::kUnavailable, "the generation has the members {}, expected {}",
                       root.generation.members, root.log_nodes.addresses);
   }
+  std::set<quorum::BatchIndex> end_indexes;
   for (const SimulatedLogNode& node : cluster_.get_log_nodes()) {
     const bool is_member = std::ranges::count(root.generation.members, node.address) > 0;
     const std::vector<quorum::GenerationState> states = node.member->describe_member().generations;
     for (const quorum::GenerationState& state : states) {
       if (is_member && state.id.nonce == root.generation.nonce && state.status == quorum::GenerationStatus::kOpen &&
           state.first_index == state.end_index) {
+        end_indexes.insert(state.end_index);
         continue;
       }
       // Nobody knows that a removed log node has returned with an old disk, or with a clone.
@@ -48,6 +51,9 @@ Status LogNodeCheck::check_members() const {
     if (is_member && states.empty())
       return make_error(ErrorCode::kUnavailable, "{} lacks the generation", node.address);
   }
+  // A member whose disk is smaller than a batch stays behind it, and is no part of a quorum until the next switch.
+  if (end_indexes.size() > 1)
+    return make_error(ErrorCode::kUnavailable, "the members end at the batches {}", end_indexes);
   return {};
 }
 

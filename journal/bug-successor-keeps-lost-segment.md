@@ -1,0 +1,15 @@
+# A successor did not store a lost segment that it had applied
+
+**Found by** an independent tester (a model) who followed up open leads.
+
+**Symptom.** The store lost the last segment, and a follower that had applied it took over. It sealed the log after the hole. That position could not be exported, and after a crash before the next checkpoint no node started.
+
+**Cause.** A candidate read the log only from its applied slot on, and asked only other nodes for lost segments.
+
+**Fix.** It lists the slots of the segments that it has in memory, beside its search for the end of the log, and stores the missing ones before the seal.
+
+**Cost.** One listing in each unplanned takeover by a running follower.
+
+**Limits.** A node that has applied the batches of log nodes has no such segments. `fstore repair` rebuilds those from the log nodes.
+
+**Test.** `test_successor_restores_the_lost_segments_that_it_has_applied` in `tests/faults/test_log_damage.py`.
