@@ -49,6 +49,25 @@ def test_stalled_receiver_is_closed_when_other_writes_need_its_memory(cluster):
     stalled_client.close()
 
 
+def test_pipeline_of_expire_copies_no_value_that_it_does_not_write(cluster):
+    """A copy for each command would be 250 GiB, which takes longer than the write timeout."""
+    client = cluster.start_primary(**NODE_OPTIONS).connect()
+    assert client.call("SET", "page", os.urandom(16 << 20), "EX", 3600) == "OK"
+    assert set(client.call_pipelined([["EXPIRE", "page", 60, "NX"]] * 8000)) == {0}
+
+
+def test_pipeline_of_expire_on_large_value_does_not_stop_other_tenant(cluster):
+    primary = cluster.start_primary(write_timeout="4s", **NODE_OPTIONS)
+    other_tenant = primary.connect()
+    other_tenant.write("TABLE.CREATE", "shop2:orders")
+    assert other_tenant.call("SET", "page", bytes(16 << 20)) == "OK"
+    with ThreadPoolExecutor(1) as executor:
+        burst = executor.submit(primary.connect().call_pipelined, [["EXPIRE", "page", 3600]] * 8000)
+        while not burst.done():
+            other_tenant.write("ROW.PUT", "shop2:orders", "1001", "paid")
+        assert 1 in burst.result()
+
+
 @pytest.mark.page_store
 def test_endless_pipeline_of_expire_leaves_memory_to_other_tenant(cluster):
     in_flight_count = 200
@@ -79,7 +98,7 @@ def test_endless_pipeline_of_expire_leaves_memory_to_other_tenant(cluster):
         load.result()
 
 
-@pytest.mark.parametrize("first_commands", [[]], ids=["alone"])
+@pytest.mark.parametrize("first_commands", [[], [["ROW.PUT", "other:table", "key", "value"]]], ids=["alone", "second"])
 def test_old_value_of_empty_key_counts_toward_write_bytes(cluster, tmp_path, first_commands):
     tenants_path = tmp_path / "tenants"
     tenants_path.write_text("redis write-bytes=1MiB\n")
@@ -90,3 +109,23 @@ def test_old_value_of_empty_key_counts_toward_write_bytes(cluster, tmp_path, fir
     refusal = next((reply for reply in replies if isinstance(reply, ErrorReply)), None)
     assert get_error_code(refusal) == "UNAVAILABLE"
     assert "write-bytes" in refusal.text
+
+
+def test_writes_that_need_only_existence_do_not_fetch_large_values(cluster):
+    key_count, value_bytes = 400, 100_000
+    primary = cluster.start_primary()
+    client = primary.connect()
+    client.call_pipelined(["SET", f"page{index}", os.urandom(value_bytes), "EX", 3600] for index in range(key_count))
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "marker"))
+    assert primary.stop() == 0
+    primary = cluster.start_primary(memory_cache="16MiB", checkpoint_interval="1h")
+    primary.wait_for_info(warm=1)
+    client = primary.connect()
+    start_bytes = client.get_info()["store_bytes_read_total"]
+
+    assert client.call("SETNX", "page0", "new") == 0
+    assert client.call("SET", "page1", "new", "XX", "KEEPTTL") == "OK"
+    assert 1800 < client.call("TTL", "page1") <= 3600
+    assert client.call("DEL", "page", *(f"page{index}" for index in range(key_count))) == key_count
+    assert client.call("DBSIZE") == 0
+    assert client.get_info()["store_bytes_read_total"] - start_bytes < key_count * value_bytes / 4

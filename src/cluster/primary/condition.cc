@@ -33,10 +33,13 @@ ConditionResult evaluate_on_value(const Mutation& condition, std::optional<std::
 
 }  // namespace
 
-ConditionResult evaluate_condition(const Mutation& condition, const Row& row, uint64_t log_time_ms) {
-  if (row.is_absent_at(log_time_ms)) return evaluate_on_value(condition, std::nullopt);
+ConditionResult evaluate_condition(const Mutation& condition, const Row& row, const WriteTime& time,
+                                   size_t max_copied_bytes) {
+  if (row.is_absent_at(time.log_time_ms)) return evaluate_on_value(condition, std::nullopt);
   ConditionResult result = evaluate_on_value(condition, row.value);
   result.old_row.deadline_ms = row.deadline_ms;
+  if (row.value.size() <= max_copied_bytes && needs_old_value(condition, result.old_row, time))
+    result.old_row.value = row.value;
   return result;
 }
 

@@ -22,7 +22,7 @@ struct OldRow {
   uint64_t deadline_ms = kNoDeadlineMs;
   size_t value_bytes = 0;
   std::optional<int64_t> integer;  // If the update is an increment, and the row is missing or holds one.
-  std::string value;               // If the update returns it or writes it again.
+  std::string value;               // If needs_old_value(), and it is not too large.
 };
 
 struct ConditionResult {
@@ -36,7 +36,8 @@ struct ConditionResult {
 // Accepts only decimal digits, after an optional minus sign.
 std::optional<int64_t> parse_decimal_integer(std::string_view text);
 
-// `row` is the newest version. A missing row is passed as a deletion.
-ConditionResult evaluate_condition(const Mutation& condition, const Row& row, uint64_t log_time_ms);
+// `row` is the newest version. A missing row is passed as a deletion. A value over `max_copied_bytes` is not copied.
+ConditionResult evaluate_condition(const Mutation& condition, const Row& row, const WriteTime& time,
+                                   size_t max_copied_bytes);
 
 }  // namespace fstore

@@ -1,5 +1,6 @@
 #include "cluster/primary/condition_reader.h"
 
+#include "cluster/primary/row_update.h"
 #include "engine/core/reads.h"
 #include "runtime/base/coverage.h"
 
@@ -12,6 +13,31 @@ constexpr size_t kMaxPinnedBytes = kMiB;
 constexpr size_t kMaxPrefetchedValueBytes = kKiB;
 
 uint64_t compute_row_hash(TableId table, std::string_view key) { return compute_hash(key) + table; }
+
+bool needs_only_existence(const Mutation& condition) {
+  using enum RowUpdate::Action;
+  const RowUpdate& update = condition.update;
+  return condition.type == Mutation::Type::kExpectAbsent ||
+         (condition.type == Mutation::Type::kUpdateRow && !update.returns_value &&
+          (update.action == kDelete || update.action == kPut || update.action == kPutKeepingDeadline));
+}
+
+// The parent of a large leaf has the key and the deadline of its row, so that leaf is not fetched. The value of the
+// result may thus be empty.
+ValueLookup find_row_without_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
+  const ValueLookup lookup = get_row_value(snapshot, table, key, loader);
+  const auto is_large = [](const PageReference& page) { return page.get_plain_length() > kMaxSharedLeafBytes; };
+  if (!lookup.is_missing_page || std::ranges::none_of(loader.get_missing_pages(), is_large)) return lookup;
+  loader.forget_missing_pages();
+  TableScan scan(table, {std::string(key), std::string(key) + '\0'}, Direction::kForward, 1, /*needs_values=*/false);
+  ValueLookup result;
+  const TableScan::Progress progress =
+      scan.run_slice(snapshot, loader, SIZE_MAX, [&](std::string_view, std::string_view) { result.value = ""; });
+  result.is_missing_page = progress == TableScan::Progress::kMissingPages;
+  result.deadline_ms = scan.get_min_deadline_ms();
+  if (!result.is_missing_page) loader.forget_missing_pages();
+  return result;
+}
 
 }  // namespace
 
@@ -28,28 +54,34 @@ ConditionReader::~ConditionReader() {
 }
 
 ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition,
-                                                 uint64_t log_time_ms) {
+                                                 const WriteTime& time) {
   if (const auto entry = known_results_.find(&condition); entry != known_results_.end()) {
     const KnownResult& known = entry->second;
+    const OldRow& row = known.result.old_row;
     if (known.table == table && known.version == versions_.entries_.at(known.row_hash).version &&
-        !has_expired(known.result.old_row.deadline_ms, log_time_ms)) {
+        !has_expired(row.deadline_ms, time.log_time_ms) &&
+        (is_prefetch_ || row.value.size() == row.value_bytes || !needs_old_value(condition, row, time))) {
       return known.result;
     }
     forget_result(known);
     known_results_.erase(entry);
   }
   const SectionBuffer::Scope decoded_row;
-  const ValueLookup lookup = get_row_value(snapshot, table, condition.key, loader_);
+  const ValueLookup lookup = needs_only_existence(condition)
+                                 ? find_row_without_value(snapshot, table, condition.key, loader_)
+                                 : get_row_value(snapshot, table, condition.key, loader_);
   if (lookup.is_missing_page) {
     collect_missing_pages();
     return {ConditionResult::Verdict::kMissingPages};
   }
-  ConditionResult result = evaluate_condition(
-      condition, {condition.key, lookup.value.value_or(""), !lookup.value, lookup.deadline_ms}, log_time_ms);
-  if (remembers_results_ && (!is_prefetch_ || result.old_row.value.size() <= kMaxPrefetchedValueBytes))
-    remember_result(table, condition, result);
+  ConditionResult result =
+      evaluate_condition(condition, {condition.key, lookup.value.value_or(""), !lookup.value, lookup.deadline_ms}, time,
+                         get_max_copied_bytes());
+  if (remembers_results_) remember_result(table, condition, result);
   return result;
 }
+
+size_t ConditionReader::get_max_copied_bytes() const { return is_prefetch_ ? kMaxPrefetchedValueBytes : SIZE_MAX; }
 
 void ConditionReader::remember_result(TableId table, const Mutation& condition, const ConditionResult& result) {
   const uint64_t row_hash = compute_row_hash(table, condition.key);
@@ -90,7 +122,6 @@ size_t ConditionReader::finish_round() {
 }
 
 Task<bool> ConditionReader::reserve_memory(MemoryOwner owner, TimePoint deadline) {
-  is_prefetch_ = false;
   const size_t byte_count = finish_round();
   // All writes have the same timeout, so their deadlines are in the order of their arrival.
   co_return memory_->try_grow(byte_count, owner) ||
@@ -105,7 +136,7 @@ Task<Status> ConditionReader::fetch_missing_pages(RequestContext request) {
 Task<bool> ConditionReader::prefetch_missing_pages(RequestContext request) {
   lacks_prefetch_memory_ = false;
   if (!missing_pages_.empty()) {
-    remembers_results_ = is_prefetch_ = true;
+    remembers_results_ = true;
     const size_t byte_count = finish_round();
     if (byte_count <= kMaxSmallReservationBytes) {
       lacks_prefetch_memory_ = !memory_->try_grow(byte_count);

@@ -39,9 +39,13 @@ class ConditionReader {
   ConditionReader(const ConditionReader&) = delete;
   ConditionReader& operator=(const ConditionReader&) = delete;
 
-  // Needs an open ReadSection. `snapshot` has every committed change of the row. `log_time_ms` never decreases.
+  // Needs an open ReadSection. `snapshot` has every committed change of the row. The log time never decreases.
   ConditionResult check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition,
-                                  uint64_t log_time_ms);
+                                  const WriteTime& time);
+  // The validations of a prefetch only look for missing pages. They run outside the fair queues and without a
+  // reservation, so they copy no large value.
+  void set_prefetching(bool is_prefetch) { is_prefetch_ = is_prefetch; }
+  [[nodiscard]] size_t get_max_copied_bytes() const;
   // The validation should stop, and be repeated after a fetch.
   [[nodiscard]] bool is_round_full() const;
 

@@ -26,11 +26,16 @@ std::optional<int64_t> parse_canonical_integer(std::string_view text) {
   return value && fmt::format_int(*value).size() == text.size() ? value : std::nullopt;
 }
 
+bool needs_old_value(const Mutation& mutation, const OldRow& row, const WriteTime& time) {
+  const RowUpdate& update = mutation.update;
+  return update.returns_value || (update.action == Action::kSetDeadline &&
+                                  meets_conditions(update, row, time.resolve_deadline(mutation.expiry)));
+}
+
 OldRow describe_old_row(const RowUpdate& update, std::optional<std::string_view> value) {
   if (!value) return {.integer = 0};
   OldRow row{.exists = true, .value_bytes = value->size()};
   if (update.action == Action::kIncrement) row.integer = parse_canonical_integer(*value);
-  if (update.returns_value || update.action == Action::kSetDeadline) row.value = *value;
   return row;
 }
 

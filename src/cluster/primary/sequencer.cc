@@ -104,6 +104,7 @@ void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<W
     client_tasks_.spawn(run_client(entry->second));
   } else if (size.reads_rows && !is_large(write)) {
     write.prefetch = std::make_unique<Prefetch>(*this);
+    write.prefetch->conditions.set_prefetching(true);
     write.prefetch->task.spawn(prefetch_conditions(write, write.prefetch->conditions));
   }
 }
@@ -154,7 +155,10 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     co_return make_refusal(kMemoryTimeoutReason);
   }
   const std::unique_ptr<Prefetch> prefetch = std::move(write.prefetch);
-  if (prefetch) co_await prefetch->task.join();
+  if (prefetch) {
+    co_await prefetch->task.join();
+    prefetch->conditions.set_prefetching(false);
+  }
   ConditionReader own_conditions = create_condition_reader();
   for (ConditionReader& conditions = prefetch ? prefetch->conditions : own_conditions;;) {
     std::optional<OverlayShares::Reservation> overlay =
@@ -326,8 +330,8 @@ void Sequencer::append_write(Write&& write, Turn&& turn, std::optional<OverlaySh
     sequenced.record = std::move(resolved->record);
     sequenced.buffers = std::move(resolved->buffers);
     count_written_rows(sequenced.record, sequenced.result);
-    if (const size_t byte_count = resolved->copied_bytes; byte_count > 0) {
-      const TenantId tenant = sequenced.write.request.tenant;
+    for (const auto& [table, byte_count] : resolved->copied_bytes_by_table) {
+      const TenantId tenant = get_tenant_id(tenants_.get_tenant_name(table));
       tenants_.get_registry().record_usage(tenant, TenantLimit::kWriteBytes, tenants_.get_settings(tenant), byte_count,
                                            get_current_time());
     }

@@ -127,7 +127,7 @@ void TransactionValidator::apply_to_missing_table(const Mutation& mutation) {
 
 void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
   using enum RowUpdate::Action;
-  resolved_.copied_bytes += row.value.size();
+  if (needs_old_value(mutation, row, get_time())) count_copied_bytes(row.value_bytes);
   if (resolved_.copied_bytes > kMaxCopiedValueBytes) {
     return set_failure(
         Outcome::kTooLarge,
@@ -150,10 +150,19 @@ void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
       resolved_.record.push_back({OperationType::kDeleteRow, *named_table_, mutation.key});
       break;
     case kSetDeadline:
-      put_row(mutation.key, resolved_.buffers.emplace_front(row.value), get_time().resolve_deadline(mutation.expiry));
+      resolved_.buffers.push_front(mutation.update.returns_value ? row.value : std::exchange(row.value, {}));
+      put_row(mutation.key, resolved_.buffers.front(), get_time().resolve_deadline(mutation.expiry));
   }
   if (mutation.update.returns_value) report.old_value = std::move(row.value);
   if (mutation.update.adds_report) resolved_.result.row_reports.push_back(std::move(report));
+}
+
+void TransactionValidator::count_copied_bytes(size_t byte_count) {
+  if (byte_count == 0) return;
+  resolved_.copied_bytes += byte_count;
+  auto& tables = resolved_.copied_bytes_by_table;
+  if (tables.empty() || tables.back().first != table_name_) tables.emplace_back(table_name_, 0);
+  tables.back().second += byte_count;
 }
 
 void TransactionValidator::put_row(std::string_view key, std::string_view value, uint64_t deadline_ms) {
@@ -226,14 +235,14 @@ ConditionResult TransactionValidator::evaluate_on_newest_row(TableId table, cons
   while (indexed_count_ < resolved_.record.size()) own_rows_.add_operation(resolved_.record[indexed_count_++]);
   const Operation* operation = own_rows_.find_operation(table, condition.key);
   if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, condition.key);
-  const uint64_t log_time_ms = get_time().log_time_ms;
-  if (operation != nullptr) return evaluate_condition(condition, operation->get_row(), log_time_ms);
+  if (operation != nullptr)
+    return evaluate_condition(condition, operation->get_row(), get_time(), conditions_.get_max_copied_bytes());
   const Operation* attachment = own_rows_.find_attachment(table);
   if (attachment == nullptr) attachment = uncommitted_rows_.find_attachment(table);
-  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition, log_time_ms);
+  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition, get_time());
   Snapshot imported;  // The table is not in `snapshot` yet.
   imported.apply_schema_change(*attachment);
-  return conditions_.check_condition(imported, table, condition, log_time_ms);
+  return conditions_.check_condition(imported, table, condition, get_time());
 }
 
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,

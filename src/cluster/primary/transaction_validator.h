@@ -40,10 +40,11 @@ struct ResolvedTransaction {
   std::forward_list<std::string> buffers;
   WriteResult result;
   bool changes_schema = false;
-  bool has_deadlines = false;            // In its puts or its imported tables.
-  size_t copied_bytes = 0;               // Of the old values that its updates return or write again.
-  bool is_sorted = false;                // By a RecordSorter.
-  std::vector<PrefixDrop> prefix_drops;  // Left to drop_other_tables().
+  bool has_deadlines = false;  // In its puts or its imported tables.
+  size_t copied_bytes = 0;     // Of the old values that its updates return or write again.
+  std::vector<std::pair<std::string_view, size_t>> copied_bytes_by_table;  // Its parts. A table may occur repeatedly.
+  bool is_sorted = false;                                                  // By a RecordSorter.
+  std::vector<PrefixDrop> prefix_drops;                                    // Left to drop_other_tables().
   size_t measured_count = 0;
   size_t record_bytes = 0;  // Of the first `measured_count` operations, as encoded.
   LeaseEditor lease_editor;
@@ -74,6 +75,7 @@ class TransactionValidator {
   void apply_mutation(const Mutation& mutation, const Snapshot& snapshot);
   void apply_to_missing_table(const Mutation& mutation);
   void apply_update(const Mutation& mutation, OldRow row);
+  void count_copied_bytes(size_t byte_count);
   // Creates the named table if it is missing.
   void put_row(std::string_view key, std::string_view value, uint64_t deadline_ms);
   [[nodiscard]] const WriteTime& get_time() const { return resolved_.schema.time; }
