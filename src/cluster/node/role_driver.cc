@@ -209,7 +209,7 @@ void RoleDriver::start_leading(const Leadership& leadership) {
   verifier_.begin_own_term(components_.own_term);
   last_led_term_ = components_.own_term;
   is_primary_ = true;
-  replica_.engine.certify_freshness(leadership.log_end.get_freshness());
+  certify_freshness(replica_, leadership.log_end.get_freshness());
   replica_.errors.mark_started();
   components_.primary = std::make_unique<Primary>(replica_, log_, options_.get_primary_options(), leadership,
                                                   *components_.publisher, *options_.tenants, log_capacity_,

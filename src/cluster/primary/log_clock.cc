@@ -13,6 +13,9 @@ constexpr Duration kMinStep = 2s;
 constexpr int kDriftDivisor = 2000;
 // The width of the store's bounds after one fast response.
 constexpr uint64_t kMaxAgreementDistanceMs = 1200;
+// The calibration ends once the store's bounds are this close, or after the duration if its replies are too slow.
+constexpr uint64_t kMaxCalibratedWidthMs = 350;
+constexpr Duration kMaxCalibrationDuration = 2s;
 // In the year 2191. A later time could overflow a Duration.
 constexpr uint64_t kMaxReadingMs = 7'000'000'000'000;
 
@@ -30,7 +33,12 @@ TimeRange combine_readings(uint64_t wall_ms, const std::optional<TimeRange>& sto
 }  // namespace
 
 WriteTime LogClock::read_time(const ClockReadings& readings) {
-  const TimeRange measured = combine_readings(readings.wall_ms, readings.store);
+  TimeRange measured = combine_readings(readings.wall_ms, readings.store);
+  calibration_end_time_ = std::min(calibration_end_time_, readings.time + kMaxCalibrationDuration);
+  if (!readings.store || readings.store->max_ms - readings.store->min_ms <= kMaxCalibratedWidthMs)
+    calibration_end_time_ = kDistantPast;
+  is_calibrating_ = readings.time < calibration_end_time_ && measured.min_ms == measured.max_ms;
+  if (is_calibrating_) measured.min_ms = readings.store->min_ms;
   const Duration measured_min = milliseconds(std::min(measured.min_ms, kMaxReadingMs));
   const Duration measured_max = milliseconds(std::min(measured.max_ms, kMaxReadingMs));
   Duration lower_bound = min_time_;

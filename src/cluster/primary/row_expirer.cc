@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kQuorumCheckInterval = 20ms;
 constexpr Duration kStoreCheckInterval = 250ms;
 
+constexpr Duration kCalibrationInterval = 50ms;
+
 constexpr size_t kMaxWorkerCount = 4;
 // A sweep yields to those of other tables after this many steps, or once it has used this many bytes of pages.
 constexpr int kMaxTurnStepCount = 64;
@@ -39,6 +41,7 @@ RowExpirer::RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWr
       writer_(writer),
       can_append_(std::move(can_append)),
       reader_(replica.reclaimer) {
+  tasks_.spawn(calibrate_clock());
   tasks_.spawn(watch_deadlines());
   tasks_.spawn(serve_expiry_requests());
 }
@@ -46,6 +49,20 @@ RowExpirer::RowExpirer(const Replica& replica, Sequencer& sequencer, const LogWr
 RowExpirer::~RowExpirer() {
   ExpiryStatistics& statistics = replica_.engine.get_expiry_statistics();
   statistics.table_count = statistics.sweep_lag_ms = statistics.clock_skew_ms = 0;
+}
+
+uint64_t RowExpirer::read_clock_ms() {
+  const uint64_t time_ms = sequencer_.update_time();
+  const LogClock& clock = sequencer_.get_clock();
+  return time_ms + (clock.is_calibrating() ? to_milliseconds(clock.get_uncertainty()) : 0);
+}
+
+// Each reply of the store has its `Date`.
+Task<> RowExpirer::calibrate_clock() {
+  for (sequencer_.update_time(); sequencer_.get_clock().is_calibrating(); sequencer_.update_time()) {
+    co_await sleep_for(kCalibrationInterval);
+    std::ignore = co_await replica_.roots.read_root();
+  }
 }
 
 void RowExpirer::request_expiry(uint64_t deadline_ms) {

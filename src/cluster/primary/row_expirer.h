@@ -22,8 +22,8 @@ class RowExpirer {
   RowExpirer(const RowExpirer&) = delete;
   RowExpirer& operator=(const RowExpirer&) = delete;
 
-  // The log time that a write would get now.
-  uint64_t read_clock_ms() { return sequencer_.update_time(); }
+  // For ExpiryClock: the log time that a write would get now, or may get once the clock is calibrated.
+  uint64_t read_clock_ms();
   // Advances the log time before the next check, if `deadline_ms` has passed, because a read waits for that.
   void request_expiry(uint64_t deadline_ms);
 
@@ -38,6 +38,7 @@ class RowExpirer {
   enum class Progress : uint8_t { kFinished, kContinues, kMissingPages, kBlocked };
 
   Task<> reply_after_commit(std::vector<bool> is_finished, Promise<PurgeReply> reply);
+  Task<> calibrate_clock();
   Task<> watch_deadlines();
   Task<> serve_expiry_requests();
   Task<> run_sweeps();

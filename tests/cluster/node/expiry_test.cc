@@ -253,6 +253,28 @@ TEST_F(ExpiryTest, SuccessorWithAWrongClockExpiresRowsOnTime) {
   EXPECT_EQ(count_rows(kFollower), "0");
 }
 
+TEST_F(ExpiryTest, RestartedPrimaryWhoseClockIsUnderASecondAheadExpiresNoRowEarly) {
+  start_cluster();
+  get_node(1).crash();
+  // The error is within the bounds of the first `Date` only at some fractions of a second.
+  for (Duration fraction = 0ms; fraction < 1s; fraction += 200ms) {
+    const TimePoint deadline = get_time() + 10s;
+    commit_write({"ROW.PUTEX", "t", "10000", "key", "1"});
+    get_node(0).crash();
+    get_node(0).set_wall_clock_error(700ms);
+    run_for(1s - get_time().time_since_epoch() % 1s + fraction);
+    restart_node(0);
+    run_for(deadline - 100ms - get_time());
+    EXPECT_EQ(count_rows(0), "1");
+    run_for(2s);
+    EXPECT_EQ(count_rows(0), "0");
+    get_node(0).crash();
+    get_node(0).set_wall_clock_error({});
+    restart_node(0);
+    run_for(5s);
+  }
+}
+
 TEST_F(ExpiryTest, LogTimeSurvivesARestartOfAllNodes) {
   options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
   start_cluster();
@@ -264,7 +286,8 @@ TEST_F(ExpiryTest, LogTimeSurvivesARestartOfAllNodes) {
   restart_node(kFollower);
   EXPECT_EQ(get_snapshot(kFollower)->log_time_ms, log_time_ms);
   run_for(10min);
-  EXPECT_EQ(count_rows(kFollower), "1");
+  EXPECT_EQ(run_read(kFollower, {"ROW.COUNT", "t"}), "1");
+  EXPECT_THAT(count_rows(kFollower), testing::HasSubstr("STALE"));
   restart_node(0);
   wait_for_sweeps(0);
   EXPECT_EQ(count_rows(kFollower), "0");

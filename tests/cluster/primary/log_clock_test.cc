@@ -56,13 +56,27 @@ TEST(LogClockTest, ExpiresByTheEarlierClockAndCountsFromTheLaterOneUntilTheyAgre
 
 TEST(LogClockTest, TrustsTheWallClockOnlyIfItIsWithinTheStoresBoundsAndCloseToBoth) {
   const auto read_first_errors = [](int64_t wall_error_ms, uint64_t store_margin_ms) {
-    LogClock clock(1);
+    LogClock clock(0);
     return read_errors(clock, 0, wall_error_ms, 0, store_margin_ms);
   };
   EXPECT_EQ(read_first_errors(0, 1200), kNoError);
   EXPECT_EQ(read_first_errors(-500, 500), Errors(-500, -500));
   EXPECT_EQ(read_first_errors(-501, 500), Errors(-501, 500));
   EXPECT_EQ(read_first_errors(1, 1200), Errors(-1200, 1200));
+}
+
+TEST(LogClockTest, SuccessorExpiresByTheStoresLowerBoundUntilTheBoundsAreNarrow) {
+  LogClock fast_clock(1);
+  EXPECT_EQ(read_errors(fast_clock, 0, 500, 0, 600), Errors(-600, 500));
+  EXPECT_TRUE(fast_clock.is_calibrating());
+  EXPECT_EQ(read_errors(fast_clock, 1000, 500, 0, 150), Errors(-150, 500));
+
+  for (const auto& [elapsed_ms, store_margin_ms] : {Errors(1000, 150), Errors(2000, 600)}) {
+    LogClock right_clock(1);
+    EXPECT_EQ(read_errors(right_clock, 0, 0, 0, 600), Errors(-600, 0));
+    EXPECT_EQ(read_errors(right_clock, elapsed_ms, 0, 0, store_margin_ms), kNoError);
+    EXPECT_FALSE(right_clock.is_calibrating());
+  }
 }
 
 TEST(LogClockTest, UsesTheWallClockIfTheStoreSendsNoDate) {
@@ -103,8 +117,9 @@ TEST(LogClockTest, RangeContainsTheTrueTimeAcrossTakeoversWhileEitherClockIsRigh
 }
 
 TEST(LogClockTest, SmallErrorsShortenNoDurationWithinATerm) {
-  LogClock clock(1);
+  LogClock clock(0);
   const int64_t start_error_ms = read_errors(clock, 0, -400, 0, 500).second;
+  clock.mark_in_use();
   EXPECT_EQ(read_errors(clock, 100, 400, 0, 500).first, start_error_ms);
 }
 
