@@ -1,9 +1,11 @@
-"""A wrong clock of the store expires no row early."""
+"""A wrong clock expires no row early."""
 
 import time
 
 import pytest
 
+from harness.client import get_error_code
+from harness.clock import preload_clock_library
 from harness.request_gate import SkewedDateHandler, start_request_gate
 from harness.store import format_store_url
 from harness.waiting import wait_until
@@ -74,3 +76,40 @@ def test_clock_that_is_ahead_at_the_first_deadline_does_not_set_the_log_time(clu
     correct_store_clock(gate, client)
     assert client.call("SET", "cart", "tea", "EXAT", int(time.time()) + TIME_TO_LIVE_S) == "OK"
     assert client.call("MGET", "first", "cart") == [b"1", b"tea"]
+
+
+@pytest.mark.xfail(reason="a duration counts from the later of two clocks that disagree", strict=True)
+def test_row_expires_on_time_although_the_wall_clock_is_ahead(cluster, tmp_path):
+    preload_clock_library(cluster, tmp_path)(CLOCK_ERROR_S)
+    client = cluster.start_primary().connect()
+    assert client.call("SET", "token", "anna", "PX", 100) == "OK"
+    time.sleep(2)
+    reply = client.call("GET", "token")
+    assert reply is None or get_error_code(reply) == "STALE"
+
+
+# Puts the wall clock 80 ms ahead.
+SMALL_OFFSET_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static long read_shifted_clock(long number, clockid_t clock, struct timespec* result) {
+  const long status = syscall(number, clock, result);
+  if (clock != CLOCK_REALTIME) return status;
+  const long nanoseconds = result->tv_nsec + 80000000L;
+  *result = (struct timespec){result->tv_sec + nanoseconds / 1000000000L, nanoseconds % 1000000000L};
+  return status;
+}
+#define syscall read_shifted_clock
+"""
+
+
+@pytest.mark.xfail(reason="the store's Date cannot show so small an error of the wall clock", strict=False)
+def test_wall_clock_that_is_slightly_ahead_expires_no_row_early(cluster, tmp_path):
+    preload_clock_library(cluster, tmp_path, SMALL_OFFSET_SOURCE)
+    client = cluster.start_primary().connect()
+    deadline_ms = int(time.time() * 1000) + 1000
+    assert client.call("SET", "cart", "tea", "PXAT", deadline_ms) == "OK"
+    while client.call("GET", "cart") is not None:
+        time.sleep(0.005)
+    assert time.time() * 1000 >= deadline_ms

@@ -81,3 +81,14 @@ def test_follower_refuses_a_stale_read_after_a_pause(cluster, tmp_path, is_hidde
         offset_file.write(struct.pack("q", 2_900_000_000 if is_hidden else 0))
     follower.resume()
     assert isinstance(reader.call("ROW.GET", "table", "key", *options), ErrorReply)
+
+
+@pytest.mark.xfail(reason="only a library that sends CLIENT SETINFO must name its snapshot in each read", strict=True)
+def test_reconnected_client_does_not_leave_its_snapshot_silently(cluster):
+    primary = cluster.start_primary()
+    writer, reader = primary.connect(), primary.connect()
+    writer.write("TABLE.CREATE", "table")
+    reader.read("SNAPSHOT.BEGIN")
+    first_reply = reader.call("ROW.GET", "table", "key")
+    writer.write("ROW.PUT", "table", "key", "new")
+    assert isinstance(first_reply, ErrorReply) or primary.connect().call("ROW.GET", "table", "key") == first_reply

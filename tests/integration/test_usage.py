@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from harness.client import LATEST
 from harness.router import start_router
 from harness.transfer import run_command
@@ -104,3 +106,17 @@ def test_counters_have_the_rows_and_replies_of_each_command(cluster):
             totals = [total + count for total, count in zip(totals, counts, strict=True)]
     expected = dict(zip(["reads", "read_bytes", "writes", "write_bytes"], totals, strict=True))
     wait_until(lambda: get_usage(cluster)[0].get("redis") == expected, f"the counters are {expected}")
+
+
+@pytest.mark.xfail(reason="a node's counters end with its process", strict=True)
+def test_counters_survive_a_planned_restart(cluster):
+    primary = cluster.start_primary()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "shop:orders")
+    state_path = cluster.directory / "usage.json"
+    get_usage(cluster, state=state_path)
+    client.write("ROW.PUT", "shop:orders", "1001", "paid")
+    assert primary.stop() == 0
+    primary.restart()
+    primary.wait_until_primary()
+    assert get_usage(cluster, state=state_path)[0].get("shop", {}).get("writes") == 1
