@@ -77,6 +77,7 @@ def test_repair_of_the_root_keeps_a_young_history(cluster, is_later_backup_lost)
 
 
 def test_diagnosis_does_not_seal_the_log_nodes(cluster):
+    cluster.uses_log_nodes = False  # It enables them itself.
     primary = cluster.start_primary()
     cluster.enable_log_nodes()
     client = primary.connect()
