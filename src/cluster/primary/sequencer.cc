@@ -50,13 +50,28 @@ void count_written_rows(const LogRecord& record, WriteResult& result) {
   }
 }
 
-// Returns the first prefix whose tables `transaction` drops across tenants without MULTITENANT.
-std::optional<std::string_view> find_unconfirmed_prefix(const Transaction& transaction, const TenantRule& rule) {
+// Fails `transaction` if it drops the tables of a prefix across tenants without MULTITENANT.
+std::optional<WriteResult> find_prefix_conflict(const Transaction& transaction, const TransactionSize& size,
+                                                TenantView& tenants) {
+  if (!size.drops_other_tables) return std::nullopt;
+  const TenantRule& rule = tenants.get_registry().get_rule();
   for (const Mutation& mutation : transaction) {
-    if (mutation.type != Mutation::Type::kDropOtherTables || contains_tenant_name(mutation.key, rule)) continue;
-    if (!decode_valid_value<PrefixDropRequest>(mutation.value).allows_multiple_tenants) return mutation.key;
+    if (mutation.type != Mutation::Type::kDropOtherTables || contains_tenant_name(mutation.key, rule) ||
+        decode_valid_value<PrefixDropRequest>(mutation.value).allows_multiple_tenants) {
+      continue;
+    }
+    return WriteResult{Outcome::kLeaseConflict, 0,
+                       fmt::format("PREFIX {:?} is not limited to one tenant; end it with a tenant's whole name and "
+                                   "separator, or add MULTITENANT",
+                                   mutation.key)};
   }
   return std::nullopt;
+}
+
+// Other failures take precedence: the packs of an import that has ended may have been deleted.
+void fail_if_packs_are_missing(const Status& packs, Validation& validation) {
+  if (!packs && std::holds_alternative<ResolvedTransaction>(validation))
+    validation = WriteResult{Outcome::kLeaseConflict, 0, packs.error().message};
 }
 
 }  // namespace
@@ -127,15 +142,9 @@ Task<> Sequencer::wait_for_backlog_turn(const RequestContext& request) {
 
 Task<Status> Sequencer::sequence_first_write(Client& client) {
   Write& write = client.writes.front();
-  if (write.size.drops_other_tables) {
-    if (const auto prefix = find_unconfirmed_prefix(write.transaction, tenants_.get_registry().get_rule())) {
-      WriteResult conflict{Outcome::kLeaseConflict, 0,
-                           fmt::format("PREFIX {:?} is not limited to one tenant; end it with a tenant's whole "
-                                       "name and separator, or add MULTITENANT",
-                                       *prefix)};
-      append_write(std::move(write), {{}, std::move(conflict)}, std::nullopt);
-      co_return Status();
-    }
+  if (auto conflict = find_prefix_conflict(write.transaction, write.size, tenants_)) {
+    append_write(std::move(write), {{}, std::move(*conflict)}, std::nullopt);
+    co_return Status();
   }
   if (!feedback_.tenant_sizes.is_complete() && needs_tenant_sizes(write.transaction, tenants_))
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_tenant_sizes(write.request.deadline));
@@ -190,10 +199,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       FSTORE_CO_RETURN_IF_ERROR(co_await fetch_condition_pages(client, conditions));
       continue;
     }
-    // Other failures take precedence: the packs of an import that has ended may have been deleted.
-    if (!packs && std::holds_alternative<ResolvedTransaction>(turn->validation)) {
-      turn->validation = WriteResult{Outcome::kLeaseConflict, 0, packs.error().message};
-    }
+    fail_if_packs_are_missing(packs, turn->validation);
     if (needs_upgrade(turn->validation, replica_.roots)) turn->validation = WriteResult{Outcome::kNeedsUpgrade};
     const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
     if (resolved != nullptr && resolved->copied_bytes > write.size.copied_bytes) {
