@@ -64,6 +64,7 @@ bool CommandDispatcher::try_start_read(const Request& request) {
   if (read == nullptr) return false;
   if (request.is_string_command()) {
     read->call_database = client_.database;
+    read->closes_after_refusal = may_misparse_refusal(*request.command, client_);
     store_string_read(request, user_, session_.context.affinities, *read);
   } else {
     store_read(request, session_.context.affinities, *read);
@@ -301,6 +302,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
     is_closing_ = is_closing_ || transaction_ != nullptr;
   }
+  is_closing_ = is_closing_ || (request.closes_after_refusal && is_refusal(request.reply));
   switch (request.type) {
     case RequestType::kSnapshotBegin:
     case RequestType::kRead:

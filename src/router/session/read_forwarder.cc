@@ -491,7 +491,7 @@ void ReadForwarder::record_statistics(const RoutedRequest& request, std::string_
     if (request.latency_class <= LatencyClass::kSmall) {
       context_.overload.record_reply(session_.admission, get_fleet_delay(request));
     }
-  } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
+  } else if (is_refusal(reply)) {
     context_.counters.failed_reads.increment();
   }
   context_.counters.read_durations.record_duration(latency);

@@ -37,6 +37,10 @@ constexpr std::array<RetryRule, kRetryCauseCount> kRetryRules = {{
 
 }  // namespace
 
+bool is_refusal(std::string_view reply) {
+  return is_error(reply) && !is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH");
+}
+
 RetryCause classify_error(std::string_view reply) {
   constexpr std::string_view kUnavailable = "UNAVAILABLE ";
   if (is_error(reply, "BEHIND")) return kBehind;

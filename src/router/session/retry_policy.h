@@ -23,6 +23,8 @@ enum class RetryCause : uint8_t {
 inline constexpr size_t kRetryCauseCount = static_cast<size_t>(RetryCause::kFinal) + 1;
 using RetryCounts = std::array<uint8_t, kRetryCauseCount>;  // Of one request.
 
+// True if `reply` refuses a valid read of a user who has the right to it.
+bool is_refusal(std::string_view reply);
 // `reply` is a node's error.
 RetryCause classify_error(std::string_view reply);
 

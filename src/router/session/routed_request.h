@@ -62,6 +62,7 @@ struct RoutedRequest {
   bool is_wait_long = false;                              // It has waited for longer than the default of WAIT.
   bool was_stale_on_arrival = false;                      // Of `reply`, although the router did not hold it back.
   bool has_diverged = false;                              // A node has answered DIVERGED to `tenant_position`.
+  bool closes_after_refusal = false;                      // See may_misparse_refusal().
   uint32_t argument_count = 0;
   const Command* command = nullptr;  // Of a read.
   std::optional<ByteRange> table;    // The first that a read names, like the next one.

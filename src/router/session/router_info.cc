@@ -98,6 +98,18 @@ void add_counters(const ProcessState& process, MetricList& metrics) {
                      "Failed handshakes of clients.");
 }
 
+// Of the node with the newest proof of freshness. A router ranks its nodes only against each other, so this alone shows
+// that all of them are cut off from the primary.
+std::optional<Duration> find_min_staleness(const RouterContext& context) {
+  std::optional<Duration> min_staleness;
+  for (const auto& node : context.directory.get_backends()) {
+    if (node->rank == Rank::kUnusable) continue;
+    const Duration staleness = get_current_time() - node->report.get_proof_time();
+    min_staleness = std::min(min_staleness.value_or(staleness), staleness);
+  }
+  return min_staleness;
+}
+
 bool is_selected(std::string_view keyword, Arguments selection) {
   return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
            return is_keyword(name, keyword) || is_keyword(name, "ALL") || is_keyword(name, "DEFAULT") ||
@@ -139,6 +151,9 @@ std::string format_router_info(const RouterContext& context, Arguments selection
     text += fmt::format("fstore_version:{}\r\nrole:router\r\nstate:{}\r\nready:{:d}\r\ndatabase_id:{}\r\n",
                         FSTORE_VERSION, context.balancer.has_usable_node() ? "serving" : "recovering",
                         is_router_ready(context), to_single_line(context.directory.get_database_id()));
+    if (const std::optional<Duration> staleness = find_min_staleness(context)) {
+      text += fmt::format("staleness_ms:{}\r\n", to_milliseconds(*staleness));
+    }
     text += fmt::format("redis_version:{}\r\nredis_mode:standalone\r\n", kRedisVersion);
   }
   if (start_section("Persistence")) text += fmt::format("loading:{:d}\r\n", !context.balancer.has_usable_node());

@@ -143,6 +143,16 @@ bool CommandExecutor::authorize_request(const Request& request) {
   return false;
 }
 
+bool CommandExecutor::needs_reconnection(const Request& request, Refusal refusal) const {
+  if (!request.is_string_command() || request.call_database) return false;
+  if (may_misparse_refusal(*request.command, client_)) return true;
+  // A Sentinel client searches for the primary only after READONLY or a disconnection. A client of rows keeps its
+  // connection, because in an outage of the store a new one could not pass the first-read barrier.
+  if (refusal != Refusal::kStale) return false;
+  const NodeStatus status = worker_.context.node.get_status();
+  return status.is_primary && status.may_be_replaced;
+}
+
 bool CommandExecutor::refresh_login() {
   if (!login_.refresh_user()) return false;
   if (!writer_.is_in_transaction()) return true;

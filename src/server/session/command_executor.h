@@ -57,6 +57,8 @@ class CommandExecutor {
   void reject_request(std::string_view reason, std::string_view code = "ERR");
   // Replies with an error, after which the session closes.
   void close_session(std::string_view reason, std::string_view code);
+  // True if the client's library recovers from the `refusal` of `request` only on a new connection.
+  [[nodiscard]] bool needs_reconnection(const Request& request, Refusal refusal) const;
   // Applies a change of the user's entry, and returns whether there was one.
   bool refresh_login();
   // Continues as `login` with `protocol`. Fails unless the earlier requests have left nothing open.

@@ -21,6 +21,12 @@ struct ClientState {
   Term write_term = kAnyTerm;  // Set by CLIENT TERM.
 };
 
+// phpredis 5 leaves most of an error reply to SCAN unread, and then returns each reply for the next command. It sends
+// no CLIENT SETINFO.
+inline bool may_misparse_refusal(const Command& command, const ClientState& client) {
+  return command.string_command == StringCommand::kScan && client.library == ClientLibrary::kNone;
+}
+
 // AUTH or HELLO.
 struct LoginRequest {
   bool is_hello = false;

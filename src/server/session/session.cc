@@ -338,7 +338,9 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
   turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
   if (request.is_refused()) turn.overhead_bytes += request_bytes;
   const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
-  const bool is_refused = reader.take_refusal();
+  const std::optional<Refusal> refusal = reader.take_refusal();
+  const bool is_refused = refusal.has_value();
+  if (is_refused && executor_.needs_reconnection(request, *refusal)) close_input();
   const bool is_served = reader.get_session().take_served_read() && !is_refused;
   // The router removes the header.
   if (request.call_database && is_served)

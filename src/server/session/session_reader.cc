@@ -188,7 +188,7 @@ void SessionReader::refuse_read(Refusal refusal, std::string_view reason, std::s
   const auto index = static_cast<size_t>(refusal);
   worker_.counters.refusals[index].increment();
   if (refusal == Refusal::kUnavailable && !is_exceeded_limit(reason)) worker_.counters.failed_reads.increment();
-  has_refused_ = true;
+  refusal_ = refusal;
   std::string& output = replies_.get_tail().append("-").append(kRefusalCodes[index]).append(" ").append(reason);
   if (!store_error.empty() && login_.get_permissions().has_right(Right::kMonitor)) {
     output.append(": ").append(to_single_line(store_error));

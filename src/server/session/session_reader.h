@@ -42,8 +42,8 @@ class SessionReader {
   void finish_read(const ReadOutcome& outcome, DeferredRequest& deferred);
   // Only a user with Right::kMonitor sees `store_error`, which names the endpoint, the bucket and objects.
   void refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error = {});
-  // True if a read was refused since the last call.
-  bool take_refusal() { return std::exchange(has_refused_, false); }
+  // Present if a read was refused since the last call.
+  std::optional<Refusal> take_refusal() { return std::exchange(refusal_, std::nullopt); }
   // For a request that is_refused().
   void refuse_unstarted_read(const Request& request);
 
@@ -60,7 +60,7 @@ class SessionReader {
   const Protocol& protocol_;
   const Login& login_;
   size_t work_bytes_ = 0;
-  bool has_refused_ = false;
+  std::optional<Refusal> refusal_;
   ReadSession session_;
   PrefetchShare prefetch_share_;
 };
