@@ -6,12 +6,12 @@
 
 **Cause.** The marker has one name, so a late PUT undoes its deletion. With the marker, an unreadable later manifest passed as an unpublished one.
 
-**Fix.** It passes only if the marker is no newer than that checkpoint's page list, by the store's modification times, or if the segment after the root's checkpoint still exists. A collector deletes the marker after it has published the checkpoint, and then the oldest segments.
+**Fix.** It passes only if the segment after the root's checkpoint still exists, which a collector deletes first. An undeliverable one also passes if the marker is no newer than that checkpoint's page list.
 
-**Wrong guess.** The segment alone seemed enough, but a purge's checkpoint has none, and a test then blocked a healthy database.
+**Wrong guesses.** The segment alone seemed enough, but a purge's checkpoint has none, and a test then blocked a healthy database. The times then seemed enough, but the page store dates a late PUT by its arrival.
 
 **Rejected.** A PUT that expires: it depends on clocks and on presigned requests.
 
-**Cost.** Two or three GETs, if a later manifest is unreadable.
+**Cost.** Two or three GETs, if a later manifest is unreadable. If the store loses or damages the unpublished manifest of a checkpoint without a segment, and no write has followed, a start needs `fstore repair`.
 
 **Test.** `test_late_backup_marker_does_not_vouch_for_an_outdated_root` in `tests/faults/test_ignored_conditions.py`.

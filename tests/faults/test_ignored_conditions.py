@@ -212,7 +212,8 @@ def test_late_seal_does_not_erase_the_segment_in_its_slot(cluster, gate, success
     assert not get_error_code(client.call("LOG.READ", position - 1, "LIMIT", 1))
 
 
-def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate):
+@pytest.mark.parametrize("manifest_state", ["damaged", "undeliverable"])
+def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate, manifest_state):
     gate.is_selected = lambda key, size: key.endswith(BACKUP_MARKER_SUFFIX)
     primary = cluster.start_primary(store=gate.url, create_history="0s", **SHORT_RETENTION)
     gate.wait_until_delayed()
@@ -224,9 +225,14 @@ def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate):
     primary.wait_for_checkpoint(client.write_to_store("TABLE.CREATE", "later"))
     delete_log_without_backup(cluster)
     primary.kill()
-    time.sleep(1)  # The resolution of the store's modification times.
+    if manifest_state == "undeliverable":
+        time.sleep(1)  # The resolution of the store's modification times.
     gate.apply_without_condition()
     assert cluster.store.find_object(gate.delayed_key)
     cluster.store.put_object("root", outdated_root)
-    damage_object(cluster, max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest")))
+    key = max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest"))
+    if manifest_state == "damaged":
+        damage_object(cluster, key)
+    else:
+        cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
     assert_primary_refuses_to_start(cluster)

@@ -101,7 +101,11 @@ Task<Status> check_later_manifest(ObjectStore& store, const Root& root, LastMani
   const std::string key = get_manifest_key(last.name);
   const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
   if (!manifest && is_uncollected) {
-    const Result<bool> is_credible = co_await is_marker_credible(store, root, last.name.term);
+    // A store that delays a PUT itself may record the time of its arrival, so times do not decide about a lost
+    // manifest.
+    const Result<bool> is_credible =
+        co_await (is_object_lost(manifest) ? has_first_segment(store, root, root.checkpoint.point.next_slot)
+                                           : is_marker_credible(store, root, last.name.term));
     FSTORE_CO_RETURN_IF_ERROR(is_credible);
     if (*is_credible) co_return Status();
   }
