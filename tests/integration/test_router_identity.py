@@ -2,12 +2,15 @@
 
 from contextlib import closing
 
+import pytest
 from test_identity import format_url
 
 from harness.client import WAIT
 from harness.cluster import Cluster
+from harness.proxy import Proxy
 from harness.router import spawn_router, start_router
 from harness.security import wait_for_log
+from harness.store import format_store_url
 from harness.transfer import read_objects
 from harness.waiting import wait_until
 
@@ -45,6 +48,33 @@ def test_refuses_a_duplicate_that_replaces_its_only_seed(cluster, tmp_path):
         wait_for_log(router, "no verified node has had its --store")
     original.restart()
     assert router.connect().read("ROW.GET", "orders", "1001", *WAIT).result == b"paid"
+
+
+@pytest.mark.xfail(
+    reason="a duplicate under the same store URL reports what a restarted node would",
+    strict=True,
+    raises=AssertionError,
+)
+def test_refuses_a_duplicate_under_the_url_of_the_original(cluster, tmp_path):
+    cluster.uses_log_nodes = False
+    cluster.start_store()
+    proxy = cluster.start_proxy(cluster.store_port)
+    primary = cluster.start_primary(store=format_store_url(proxy.port))
+    router = start_router(cluster)
+    client = router.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
+    (tmp_path / "other").mkdir()
+    with closing(Cluster(cluster.binary, tmp_path / "other")) as other:
+        store = other.start_store()
+        for key, body in read_objects(cluster).items():
+            store.put_object(key, body)
+        client.write("ROW.PUT", "orders", "1001", "paid")
+        primary.kill()
+        proxy.close()
+        with closing(Proxy(proxy.port, other.store_port)):
+            primary.restart()
+            primary.wait_until_primary()
+            router.connect().expect_error("UNAVAILABLE", "ROW.GET", "orders", "1001", "WAIT", 2000)
 
 
 def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):
