@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(fstore VERSION 0.5.0 LANGUAGES C CXX)
+project(fstore VERSION 0.6.0 LANGUAGES C CXX)
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
   message(FATAL_ERROR "GCC ${CMAKE_CXX_COMPILER_VERSION} destroys temporaries in co_await expressions twice. "

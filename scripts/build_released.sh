@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Builds the first and the last release from the repository's history into build/released/VERSION, for the upgrade
-# tests. It also builds experiments/adoption_designs, which replaces private functions of version 0.1.0.
+# Builds the first and the last release, and the last one that writes the formats 1 to 3, from the repository's history into
+# build/released/VERSION, for the upgrade tests. It also builds experiments/adoption_designs, which replaces private functions of version 0.1.0.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-declare -A commits=([0.1.0]=0a95955 [0.4.0]=b3c4af9)
+declare -A commits=([0.1.0]=0a95955 [0.4.0]=b3c4af9 [0.5.0]=d15ec16)
 
 # extract_source VERSION
 extract_source() {
@@ -34,6 +34,7 @@ build_version() (
 
 for version in "${!commits[@]}"; do extract_source "$version"; done
 install_packages build test
+build_version 0.5.0 fstore
 build_version 0.4.0 fstore
 rm -r "build/released/${commits[0.1.0]}/experiments/adoption_designs"
 cp -a experiments/adoption_designs "build/released/${commits[0.1.0]}/experiments/"

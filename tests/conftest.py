@@ -66,6 +66,12 @@ def find_released_binary(pytestconfig: pytest.Config, version: str) -> Path:
 
 @pytest.fixture(scope="session")
 def released_binary(pytestconfig: pytest.Config) -> Path:
+    return find_released_binary(pytestconfig, "0.5.0")
+
+
+@pytest.fixture(scope="session")
+def format_4_binary(pytestconfig: pytest.Config) -> Path:
+    """It reads and writes the stored formats 1 to 4."""
     return find_released_binary(pytestconfig, "0.4.0")
 
 

@@ -1,4 +1,4 @@
-"""The audit of the cache tiers: faults of disks and peers, a format upgrade, and a running copy of the database."""
+"""The audit of the cache tiers: faults of disks and peers, and a running copy of the database."""
 
 import shutil
 from collections.abc import Callable
@@ -14,8 +14,7 @@ from audit.clients import COLD_GROUP, FENCE, IMPORT_GROUP, ClientProcesses, make
 from audit.faults import Audit, corrupt_directory, delete_directory, exchange_with_old_copy
 from audit.history import Connection, Operation, Recorder, Request
 from audit.requests import HOT_KEYS, make_write
-from harness.cluster import Cluster, Node, format_options
-from harness.process import run_program
+from harness.cluster import Cluster, Node
 from harness.store import PREFIX, format_store_url
 from harness.waiting import wait_until
 
@@ -46,7 +45,6 @@ class CacheAudit(Audit):
     """
 
     GROUPS = [IMPORT_GROUP, COLD_GROUP]  # noqa: RUF012
-    STARTS_IN_NEWEST_FORMAT = False
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         super().__init__(cluster, seed)
@@ -58,7 +56,7 @@ class CacheAudit(Audit):
 
     def _start_nodes(self) -> list[Node]:
         nodes = [
-            self._start_node("primary", create_format=4, **MEMBER_OPTIONS),
+            self._start_node("primary", **MEMBER_OPTIONS),
             self._start_node("follower", promotable=True, drain_period="500ms", **MEMBER_OPTIONS),
             self._start_node("follower", promotable=True, **READER_OPTIONS),
             self._start_node("follower", threads=1, drain_period="500ms", **MEMBER_OPTIONS),
@@ -78,7 +76,6 @@ class CacheAudit(Audit):
             self._partition_peers,
             self._drain_follower,
             self._kill_primary,
-            self._upgrade_format,
         ]
         if is_long:
             faults += [self._promote_candidates, self._kill_all_nodes, self._isolate_primary, self._isolate_follower]
@@ -236,11 +233,3 @@ class CacheAudit(Audit):
         node = self._choose_follower()
         assert node.stop() == 0, f"{node} failed on SIGTERM"
         node.restart()
-
-    def _upgrade_format(self) -> None:
-        """A repetition has no effect."""
-        options = format_options(self._client_options | {"store": self._environment.tools.store_url})
-        result = run_program(self._cluster.binary, "upgrade", *options)
-        assert result.returncode == 0, result.stderr
-        wait_until(lambda: all(self._get_info(node)["stored_format"] == 5 for node in self._nodes), "the format is 5")
-        self._enable_log_nodes()

@@ -88,7 +88,6 @@ class Audit:
 
     GROUPS = GROUPS
     EXTRA_USERS: ClassVar[dict[str, str]] = {}  # With their rights.
-    STARTS_IN_NEWEST_FORMAT = True
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
@@ -104,8 +103,7 @@ class Audit:
         self._access, self._security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
         self._nodes = self._start_nodes()
         self._client_options = self._access.get_client_options(ADMINISTRATOR)
-        if self.STARTS_IN_NEWEST_FORMAT:
-            self._enable_log_nodes()
+        self._enable_log_nodes()
         tools = Tools(
             cluster.binary,
             format_store_url(cluster.store_port),

@@ -18,7 +18,6 @@ class UpgradeAudit(Audit):
     """Four nodes with far less memory than data share their disks, so each reads pages from the other version."""
 
     GROUPS = CacheAudit.GROUPS
-    STARTS_IN_NEWEST_FORMAT = False
 
     def __init__(self, cluster: Cluster, seed: int, released_binary: Path) -> None:
         self._new_binary, self._released_binary = cluster.binary, released_binary
@@ -37,9 +36,9 @@ class UpgradeAudit(Audit):
 
     def _run_rounds(self, is_long: bool) -> None:
         steps: list[Callable[[], None]] = [self._upgrade_node] * 2 + [self._downgrade_node] + [self._upgrade_node] * 3
-        steps += [self._upgrade_tools, self._upgrade_format]
+        steps += [self._upgrade_tools, self._set_history]
         if self._cluster.uses_log_nodes:
-            steps += [self._enable_log_nodes, self._lose_zone]
+            steps += [self._lose_zone]
         for run_step in steps:
             for inject_fault in [run_step, *self._random.sample(self._list_faults(is_long=False), FAULTS_PER_STEP)]:
                 time.sleep(1)
@@ -68,7 +67,6 @@ class UpgradeAudit(Audit):
         link.replace(self._tool_link)
         time.sleep(3 * SHORT_LEASE_S)
 
-    def _upgrade_format(self) -> None:
-        for command in (["upgrade"], ["history", "--keep", "5s"]):
-            result = self._environment.tools.run_tool(*command)
-            assert result.returncode == 0, result.stdout
+    def _set_history(self) -> None:
+        result = self._environment.tools.run_tool("history", "--keep", "5s")
+        assert result.returncode == 0, result.stdout

@@ -54,13 +54,20 @@ def wait_for_error_or_service(node, text):
 
 @pytest.fixture
 def primary(cluster, request, stored_format):
-    binary = request.getfixturevalue("released_binary" if stored_format < 4 else "binary")
+    binary = request.getfixturevalue("format_4_binary" if stored_format < 5 else "binary")
     return start_released_primary(cluster, binary, **NO_CHECKPOINTS, create_format=stored_format)
 
 
 @pytest.mark.parametrize(
     ("stored_format", "lost_count", "later_count"),
-    [(4, 1, 1), (4, 40, 1), (4, 66, 16), pytest.param(3, 1, 32, marks=pytest.mark.released), (4, 66, 1)],
+    [
+        (5, 1, 1),
+        (5, 40, 1),
+        (5, 66, 16),
+        (5, 66, 1),
+        pytest.param(4, 40, 1, marks=pytest.mark.released),
+        pytest.param(3, 1, 32, marks=pytest.mark.released),
+    ],
 )
 def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, primary, lost_count, later_count):
     write_rows(primary, 4 + lost_count + later_count)
@@ -164,14 +171,14 @@ def test_follower_that_applied_an_undeliverable_segment_takes_over(cluster, inde
 
 
 @pytest.mark.released
-def test_late_segment_of_a_replaced_database_proves_no_loss(cluster, released_binary):
-    replaced = start_released_primary(cluster, released_binary, **NO_CHECKPOINTS, create_format=3)
+def test_late_segment_of_a_replaced_database_proves_no_loss(cluster, format_4_binary):
+    replaced = start_released_primary(cluster, format_4_binary, **NO_CHECKPOINTS, create_format=3)
     write_rows(replaced, 80)
     replaced.kill()
     late_objects = {key: cluster.store.get_object(key) for key in list_first_term(cluster)[-3:]}
     for key in cluster.store.list_objects():
         cluster.store.delete_object(key)
-    primary = start_released_primary(cluster, released_binary, **NO_CHECKPOINTS, create_format=3)
+    primary = start_released_primary(cluster, format_4_binary, **NO_CHECKPOINTS, create_format=3)
     write_rows(primary, 3)
     for key, body in late_objects.items():
         cluster.store.put_object(key, body)

@@ -13,19 +13,17 @@ pytestmark = pytest.mark.page_store
 OPTIONS = {"retention": "1s", "snapshot_timeout": "200ms"}
 TABLES = generate_tables("t", [20, 3000])
 CASES = [
-    pytest.param(3, False, False, marks=pytest.mark.released),
-    (4, False, True),
-    (4, True, False),
-    (4, False, False),
+    pytest.param(3, False, marks=pytest.mark.released),
+    pytest.param(4, False, marks=pytest.mark.released),  # The successor migrates it, but the late root has format 4.
+    (5, True),
+    (5, False),
 ]
 
 
-@pytest.mark.parametrize(("stored_format", "is_sender_running", "is_upgraded"), CASES)
+@pytest.mark.parametrize(("stored_format", "is_sender_running"), CASES)
 @pytest.mark.parametrize("is_rolled_back", [False, True])  # False is the control.
-def test_outdated_root_destroys_no_table(
-    cluster, request, is_rolled_back, stored_format, is_sender_running, is_upgraded
-):
-    binary = request.getfixturevalue("released_binary" if stored_format < 4 else "binary")
+def test_outdated_root_destroys_no_table(cluster, request, is_rolled_back, stored_format, is_sender_running):
+    binary = request.getfixturevalue("format_4_binary" if stored_format < 5 else "binary")
     former = start_released_primary(cluster, binary, create_history="1d", create_format=stored_format, **OPTIONS)
     former.wait_for_checkpoint(former.connect().write("TABLE.CREATE", "other"))
     time.sleep(3)  # The history keeps no later checkpoint for 5 minutes.
@@ -38,8 +36,6 @@ def test_outdated_root_destroys_no_table(
     old_packs = cluster.store.list_objects("packs/").keys()
 
     successor = cluster.start_primary(**OPTIONS)
-    if is_upgraded:  # The database then has format 5, but the late root has format 4.
-        assert run_command(cluster, "upgrade").returncode == 0
     successor.wait_for_checkpoint(successor.connect().write("TABLE.DROP", "t1"))
     time.sleep(8)
     assert not old_packs & cluster.store.list_objects("packs/").keys(), "the pages of t0 have not moved"

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from harness.releases import start_released_primary
 from harness.repair import (
     delete_log_without_backup,
     repair_root_and_restart,
@@ -44,8 +45,9 @@ def test_repair_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-def test_repair_of_the_root_preserves_the_stored_format(cluster):
-    primary = cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_repair_of_the_root_preserves_the_stored_format(cluster, released_binary):
+    primary = start_released_primary(cluster, released_binary, create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     gate = start_request_gate(cluster)
     gate.hold_from("PUT", "/root")
@@ -93,8 +95,9 @@ def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster):
-    primary = cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster, released_binary):
+    primary = start_released_primary(cluster, released_binary, create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     outdated_root = cluster.store.get_object("root")
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"], "key_contains": ".root"})
@@ -108,8 +111,9 @@ def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster
     assert cluster.start_primary().has_info(stored_format=5)
 
 
-def test_upgrade_succeeds_on_a_slow_store(cluster):
-    primary = cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_upgrade_succeeds_on_a_slow_store(cluster, released_binary):
+    primary = start_released_primary(cluster, released_binary, create_format=4)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     gate = start_request_gate(cluster)
     gate.admit_request = lambda _: time.sleep(0.9)

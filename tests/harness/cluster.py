@@ -96,6 +96,9 @@ class Cluster:
         assert self._store, "start_store() was not called"
         return self._store
 
+    def has_store(self) -> bool:
+        return self._store is not None
+
     @property
     def page_store(self) -> PageStore:
         assert isinstance(self._store, PageStore), "the test needs the page_store marker"

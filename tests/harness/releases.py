@@ -8,6 +8,8 @@ from harness.envelope import CHECKSUM_BYTES, append_checksum
 from harness.process import Process
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+# A log node's file is valid only at its address. These ports are outside the range of the other tests.
+FIXTURE_LOG_ADDRESSES = [f"127.0.0.2:{port}" for port in (10997, 10998, 10999)]
 
 
 def replace_node_addresses(body: bytes) -> bytes:
@@ -23,12 +25,13 @@ def replace_node_addresses(body: bytes) -> bytes:
     return append_checksum(content) if count else body
 
 
-def upload_fixture(cluster: Cluster, name: str) -> None:
-    """Starts the store with the objects of tests/fixtures/`name`."""
+def upload_fixture(cluster: Cluster, name: str, prefix: str = "") -> None:
+    """Stores the objects of tests/fixtures/`name`. It first starts the store, unless that runs."""
     objects_directory = FIXTURES_DIRECTORY / name / "objects"
-    store = cluster.start_store()
+    store = cluster.store if cluster.has_store() else cluster.start_store()
     for path in filter(Path.is_file, objects_directory.rglob("*")):
-        store.put_object(path.relative_to(objects_directory).as_posix(), replace_node_addresses(path.read_bytes()))
+        key = prefix + path.relative_to(objects_directory).as_posix()
+        store.put_object(key, replace_node_addresses(path.read_bytes()))
 
 
 def start_released_primary(cluster: Cluster, released_binary: Path, **options: object) -> Node:

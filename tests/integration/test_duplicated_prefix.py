@@ -7,6 +7,7 @@ import pytest
 
 import fstore
 from harness.cluster import Cluster
+from harness.releases import start_released_primary
 from harness.router import start_router
 from harness.scenario import call_until_answered
 from harness.store import format_store_url
@@ -22,6 +23,7 @@ from harness.transfer import (
 from harness.waiting import wait_until
 
 TABLES = {b"orders": {b"1001": b"placed"}}
+WITH_STORED_FORMATS = pytest.mark.parametrize("stored_format", [5, pytest.param(4, marks=pytest.mark.released)])
 
 
 def start_original(cluster, **options):
@@ -38,10 +40,18 @@ def duplicate_prefix(cluster):
     return format_store_url(cluster.store_port) + "/duplicate"
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_duplicate_refuses_the_later_tokens_of_the_original(cluster, is_upgraded):
-    original, shared_token = start_original(cluster, **({"create_format": 4} if is_upgraded else {}))
-    run_successfully(cluster, "upgrade")
+def create_database(cluster, request, stored_format):
+    """The next primary migrates format 4."""
+    if stored_format == 4:
+        released_primary = start_released_primary(cluster, request.getfixturevalue("released_binary"), create_format=4)
+        assert released_primary.stop() == 0
+
+
+@WITH_STORED_FORMATS
+def test_duplicate_refuses_the_later_tokens_of_the_original(cluster, request, stored_format):
+    create_database(cluster, request, stored_format)
+    original, shared_token = start_original(cluster)
+    original_term = original.get_info()["term"]
     url = duplicate_prefix(cluster)
     foreign_token = original.connect().write("ROW.PUT", "orders", "1001", "paid")
     original.wait_for_checkpoint(foreign_token)
@@ -57,7 +67,7 @@ def test_duplicate_refuses_the_later_tokens_of_the_original(cluster, is_upgraded
         client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", foreign_token)
         assert node.has_info(database_id=database_id)
     assert not original.has_info(database_id=database_id)
-    assert original.has_info(role="primary", term=1)
+    assert original.has_info(role="primary", term=original_term)
 
 
 def test_duplicate_keeps_its_history_and_its_identity(cluster):
@@ -179,12 +189,10 @@ def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
     assert "the source has lost writes" in run_command(cluster, "copy", to=backup_url).stderr
 
 
-@pytest.mark.parametrize(
-    "stored_format",
-    [5, pytest.param(4, marks=pytest.mark.xfail(raises=AssertionError, reason="format 4 has no gaps", strict=True))],
-)
-def test_router_that_runs_through_a_rollback_refuses_only_the_lost_token(cluster, stored_format):
-    primary, _ = start_original(cluster, create_format=stored_format)
+@WITH_STORED_FORMATS
+def test_router_that_runs_through_a_rollback_refuses_only_the_lost_token(cluster, request, stored_format):
+    create_database(cluster, request, stored_format)
+    primary, _ = start_original(cluster)
     router = start_router(cluster)
     objects = read_objects(cluster)
     token = call_until_answered(router, "ROW.PUT", "orders", "1001", "paid")

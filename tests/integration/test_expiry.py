@@ -118,22 +118,6 @@ def test_commands_work_through_the_router(cluster):
     assert reader.read("ROW.TTL", "t", "b").result == -2
 
 
-def test_stored_format_4_refuses_deadlines_until_it_is_upgraded(cluster, tmp_path):
-    client = cluster.start_primary(create_format=4).connect()
-    client.write("TABLE.CREATE", "t")
-    client.write("ROW.PUT", "t", "a", 1)
-    for command in (["ROW.PUTEX", "t", HOUR_MS, "b", 1], ["ROW.EXPIRE", "t", "a", HOUR_MS]):
-        assert "fstore upgrade" in str(client.expect_error("ERR", *command))
-    path = tmp_path / "rows.jsonl"
-    path.write_text(json.dumps({"table": "new", "key": "a", "value": "1", "encoding": "expires:9000000000000"}))
-    assert "fstore upgrade" in run_command(cluster, "import", path).stderr
-    assert client.read("ROW.SCAN", "t").result == [b"a", b"1"]
-    run_successfully(cluster, "upgrade")
-    cluster.nodes[0].wait_for_info(stored_format=5)
-    client.write("ROW.EXPIRE", "t", "a", HOUR_MS)
-    assert has_hour_to_live(client, "t", "a")
-
-
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("file_format", ["csv", "jsonl"])
 def test_export_and_import_keep_deadlines(cluster, tmp_path, file_format):

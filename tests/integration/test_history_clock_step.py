@@ -37,8 +37,8 @@ def test_history_survives_a_forward_clock_step(cluster, request, tmp_path, event
     store.wait_until_serving()
     options = {"retention": "2s", "snapshot_timeout": "1s"}
     if event == "migration":
-        released_binary = request.getfixturevalue("released_binary")
-        primary = start_released_primary(cluster, released_binary, create_history="24h", create_format=3, **options)
+        format_4_binary = request.getfixturevalue("format_4_binary")
+        primary = start_released_primary(cluster, format_4_binary, create_history="24h", create_format=3, **options)
     else:
         primary = cluster.start_primary(create_history="24h", **options)
     follower = cluster.start_follower(promotable=True, **options) if event == "takeover" else None

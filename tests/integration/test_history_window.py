@@ -224,10 +224,10 @@ def test_refused_abort_leaves_the_import_committable(cluster, tmp_path):
 
 @pytest.mark.page_store
 @pytest.mark.released
-def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, released_binary, tmp_path):
-    primary = start_released_primary(cluster, released_binary, create_format=3, **SHORT_RETENTION, write_timeout="1s")
+def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, format_4_binary, tmp_path):
+    primary = start_released_primary(cluster, format_4_binary, create_format=3, **SHORT_RETENTION, write_timeout="1s")
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
-    binary, cluster.binary = cluster.binary, released_binary
+    binary, cluster.binary = cluster.binary, format_4_binary
     import_id = run_successfully(cluster, "import", path, stage=True).strip()
     cluster.binary = binary
     primary.restart()

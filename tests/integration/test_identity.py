@@ -302,7 +302,7 @@ def test_primary_that_cannot_answer_a_challenge_is_not_trusted(cluster, binary, 
     cluster.binary = binary
     follower = cluster.start_follower(promotable=True)
     wait_until(
-        lambda: "it runs a version of fstore before 0.4.0" in follower.read_log(), "the follower names the cause"
+        lambda: "it runs a version of fstore before 0.5.0" in follower.read_log(), "the follower names the cause"
     )
     reader = follower.connect()
     assert "primary=unknown " in reader.expect_error("READONLY", "ROW.PUT", "table", "key", "v").text

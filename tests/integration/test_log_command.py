@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from harness.client import get_error_code
+from harness.releases import start_released_primary
 from harness.security import SecureCluster
 from harness.transfer import run_command
 from harness.waiting import wait_until
@@ -87,11 +88,12 @@ def test_members_must_be_three_log_nodes_in_different_failure_domains(cluster):
     assert get_log_report(cluster)["nodes"] == []
 
 
-def test_log_nodes_need_a_database_in_format_5(cluster):
+@pytest.mark.released
+def test_log_nodes_need_a_database_in_format_5(cluster, released_binary):
     cluster.start_store()
     addresses = join_addresses(cluster.start_log_node() for _ in range(3))
     assert_refusal(cluster.run_log_command(nodes=addresses), "no fstore database")
-    cluster.start_primary(create_format=4)
+    start_released_primary(cluster, released_binary, create_format=4)
     assert_refusal(cluster.run_log_command(nodes=addresses), "run fstore upgrade")
     assert run_command(cluster, "upgrade").returncode == 0
     assert cluster.run_log_command(nodes=addresses).stdout.startswith("writes commit on the log nodes")

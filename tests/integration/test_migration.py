@@ -1,4 +1,4 @@
-"""A primary migrates a database of stored format 1 to 3 when it takes over."""
+"""A primary migrates a database of stored format 1 to 4 when it takes over."""
 
 import re
 
@@ -22,9 +22,10 @@ def call_unless_disconnected(client, *command):
         return None
 
 
-def test_migration_fences_the_running_nodes_of_an_old_release(cluster, binary, first_release_binary):
+@pytest.mark.parametrize("old_binary_name", ["first_release_binary", "format_4_binary"])
+def test_migration_fences_the_running_nodes_of_an_old_release(cluster, binary, request, old_binary_name):
     cluster.start_store()
-    cluster.binary = first_release_binary
+    cluster.binary = request.getfixturevalue(old_binary_name)
     old_nodes = [cluster.start_primary(), cluster.start_follower(promotable=True, failover_timeout="1h")]
     writer, reader = (node.connect() for node in old_nodes)
     write_tables(writer, TABLES)
@@ -33,7 +34,7 @@ def test_migration_fences_the_running_nodes_of_an_old_release(cluster, binary, f
         node.pause()
     cluster.binary = binary
     primary = cluster.start_primary()
-    assert primary.has_info(stored_format=4)
+    assert primary.has_info(stored_format=5)
     new_tables = {b"new": {b"key": b"value"}}
     write_tables(primary.connect(), new_tables)
 
@@ -51,14 +52,13 @@ def test_migration_fences_the_running_nodes_of_an_old_release(cluster, binary, f
     run_successfully(cluster, "inspect", verify=True)
 
 
-@pytest.mark.parametrize("stored_format", [1, 3])
-def test_cluster_of_the_last_release_is_migrated_under_load(cluster, released_binary, stored_format):
+def test_cluster_of_the_last_release_is_migrated_under_load(cluster, released_binary):
     cluster.start_store()
-    old_node = start_released_primary(cluster, released_binary, create_format=stored_format, create_history="1h")
+    old_node = start_released_primary(cluster, released_binary, create_format=4, create_history="1h")
     position = write_tables(old_node.connect(), TABLES)
     new_node = cluster.start_follower(promotable=True, failover_timeout="1h")
     workload = Workload(cluster, [old_node, new_node], is_long=False, value_format="json")
-    for node, expected_format in [(old_node, stored_format), (new_node, 4), (old_node, 4)]:
+    for node, expected_format in [(old_node, 4), (new_node, 5), (old_node, 5)]:
         assert node.connect().call("PROMOTE") == "OK"
         workload.wait_for_progress()
         for each in (old_node, new_node):
@@ -66,17 +66,16 @@ def test_cluster_of_the_last_release_is_migrated_under_load(cluster, released_bi
             assert each.has_info(stored_format=expected_format)
     workload.finish()
     assert TABLES.items() <= read_tables(new_node.connect()).items()
-    if stored_format == 3:
-        run_successfully(cluster, "restore", position=position, replace=True)
-        assert read_tables(new_node.connect()) == TABLES
+    run_successfully(cluster, "restore", position=position, replace=True)
+    assert read_tables(new_node.connect()) == TABLES
     run_successfully(cluster, "inspect", verify=True)
 
 
 @pytest.mark.parametrize("disk_state", ["replaced", "absent"])
-def test_purge_names_the_disks_that_an_old_primary_did_not_record(cluster, binary, released_binary, disk_state):
+def test_purge_names_the_disks_that_an_old_primary_did_not_record(cluster, binary, format_4_binary, disk_state):
     cluster.start_store()
-    primary = start_released_primary(cluster, released_binary, create_format=3, **SHORT_RETENTION)
-    cluster.binary = released_binary
+    primary = start_released_primary(cluster, format_4_binary, create_format=3, **SHORT_RETENTION)
+    cluster.binary = format_4_binary
     follower = cluster.start_follower(cache_dir=cluster.directory / "cache", disk_cache="16MiB", **SHORT_RETENTION)
     cluster.binary = binary
     write_tables(primary.connect(), TABLES)
@@ -104,24 +103,19 @@ def test_purge_names_the_disks_that_an_old_primary_did_not_record(cluster, binar
     run_successfully(cluster, "purge")
 
 
-def test_repeated_copy_keeps_the_format_of_the_backup_until_the_source_is_upgraded(cluster, binary, released_binary):
+def test_repeated_copy_migrates_the_backup(cluster, binary, released_binary):
     cluster.start_store()
     backup_url = format_store_url(cluster.store_port)
     source_url = backup_url + "-source"
-    primary = cluster.start_primary(store=source_url, create_format=4)
-
-    def copy_database(copy_binary):
-        cluster.binary = copy_binary
+    primary = start_released_primary(cluster, released_binary, store=source_url, create_format=4)
+    for cluster.binary in [released_binary, binary]:
+        primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", str(cluster.binary)))
         run_successfully(cluster, "copy", store=source_url, to=backup_url)
-        cluster.binary = released_binary
-        return run_command(cluster, "inspect", verify=True)
-
-    assert copy_database(released_binary).returncode == 0
-    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
-    assert copy_database(binary).returncode == 0
-    cluster.binary = binary
-    run_successfully(cluster, "upgrade", store=source_url)
-    assert "format version 5" in copy_database(binary).stderr
+    cluster.binary = released_binary
+    run_successfully(cluster, "inspect", verify=True)
+    follower = cluster.start_follower()
+    assert follower.has_info(stored_format=5)
+    assert len(read_tables(follower.connect())) == 2
 
 
 def test_versions_only_accepts_a_backup_of_format_3(cluster):

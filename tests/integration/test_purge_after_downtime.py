@@ -35,13 +35,11 @@ def purge_row(cluster, primary):
     return datetime.fromisoformat(re.search(r"until (\S+) at the latest", output)[1]).timestamp()
 
 
-@pytest.mark.parametrize(("stored_format", "is_rebooted"), [(5, False), (5, True), (4, True)])
-def test_purged_rows_leave_the_store_by_the_printed_time(cluster, tmp_path, stored_format, is_rebooted):
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_purged_rows_leave_the_store_by_the_printed_time(cluster, tmp_path, is_rebooted):
     if is_rebooted:
         preload_reboot_library(cluster, tmp_path)
-    primary = cluster.start_primary(
-        create_history=f"{WINDOW_S}s", create_format=stored_format, retention="1s", snapshot_timeout="500ms"
-    )
+    primary = cluster.start_primary(create_history=f"{WINDOW_S}s", retention="1s", snapshot_timeout="500ms")
     printed_time = purge_row(cluster, primary)
 
     assert primary.stop() == 0

@@ -10,6 +10,7 @@ import pytest
 
 from harness.erasure import MarkerSearch
 from harness.ports import format_address
+from harness.releases import upload_fixture
 from harness.request_gate import start_request_gate
 from harness.router import spawn_router
 from harness.standby import Copier, get_log_end
@@ -453,7 +454,7 @@ def test_other_contents_of_the_destination_are_refused(cluster, standby):
     standby.store.put_object("foreign/file", b"data")
     run_successfully(cluster, "copy", to=standby_url + "/backup")
     standby.start_primary(store=standby_url + "/other")
-    standby.start_primary(store=standby_url + "/old", create_format=4)
+    upload_fixture(standby, "format-4", "old/")
     Copier(cluster, standby, to=standby_url + "/standby").wait_for_position(position)
     for store, destination, follow, message in [
         (source_url, standby_url + "/foreign", True, "holds other objects"),

@@ -14,7 +14,7 @@ from harness.transfer import SHORT_RETENTION, run_command, run_successfully, wri
 
 # Each released stored format has at least one fixture.
 pytestmark = pytest.mark.parametrize(
-    "version", ["format-1", "format-2", "format-3", "release-0.3.0", "format-4", "release-0.4.0"]
+    "version", ["format-1", "format-2", "format-3", "release-0.3.0", "format-4", "release-0.4.0", "format-5"]
 )
 MARKER = b"Zq7xK9vW2mJ4pR8tYb5N"
 
@@ -34,6 +34,10 @@ def check_contents(node, contents):
         assert [reply[2] for reply in client.call_pipelined(["ROW.GET", name, key] for key in fields[::2])] == fields[
             1::2
         ]
+    for name, key in contents.get("expiring_rows", []):
+        assert client.read("ROW.TTL", bytes.fromhex(name), bytes.fromhex(key)).result > 0
+    for position in contents.get("skipped_positions", []):
+        client.expect_error("DIVERGED", "TABLE.LIST", "AFTER", position)
     for name, key in contents["deleted_rows"]:
         assert client.read("ROW.GET", bytes.fromhex(name), bytes.fromhex(key)).result is None
 
@@ -53,9 +57,11 @@ def test_stored_database_opens_whole(cluster, version):
     assert info["checkpoint_position"] < info["applied_position"] == contents["position"]
     check_contents(follower, contents)
 
+    contents.pop("expiring_rows", None)  # The following writes remove their deadlines.
+
     # A new primary checkpoints the log tail, and merges rewritten rows into the stored pages.
     primary = cluster.start_primary()
-    assert primary.has_info(stored_format=4)
+    assert primary.has_info(stored_format=5)
     writer = primary.connect()
     for name in map(bytes.fromhex, contents["tables"]):
         if fields := writer.read("ROW.SCAN", name, "LIMIT", 500, *LATEST).result:
@@ -71,10 +77,11 @@ def test_stored_database_opens_whole(cluster, version):
 
 
 @pytest.mark.released
-def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, released_binary, tmp_path, version):
+def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, request, tmp_path, version):
     upload_fixture(cluster, version)
     # It keeps the format, and replaces the address in the root, to which the tools connect.
-    assert start_released_primary(cluster, released_binary).stop() == 0
+    binary = request.getfixturevalue("released_binary" if version == "format-5" else "format_4_binary")
+    assert start_released_primary(cluster, binary).stop() == 0
     objects, root = cluster.store.list_objects("packs/"), cluster.store.get_object("root")
     run_successfully(cluster, "history")
     url = format_store_url(cluster.store_port) + "-copy"
@@ -82,14 +89,13 @@ def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, 
     copy = cluster.start_primary(store=url)
     assert copy.has_info(stored_format=5)
     check_contents(copy, read_contents(version))
-    if version not in {"format-4", "release-0.4.0"}:
+    if version != "format-5":
         path = write_shuffled_file(tmp_path / "input.jsonl", {b"new": {b"key": b"value"}})
         for command in [
-            ["history", "--keep=1s"],
             ["import", path],
             ["restore", "--position=1"],
             ["purge"],
-            ["upgrade"],
+            *([] if version in {"format-4", "release-0.4.0"} else [["history", "--keep=1s"], ["upgrade"]]),
         ]:
             result = run_command(cluster, *command)
             assert (result.returncode, "which this version only reads" in result.stderr) == (1, True), result.stderr
@@ -107,7 +113,7 @@ def test_stored_database_is_raised_to_the_newest_format_and_takes_a_history_and_
     client.write("TABLE.CREATE", "customers")
     position = client.write("ROW.PUT", "customers", "key", MARKER)
     primary.wait_for_checkpoint(position)
-    assert "from 4 to 5" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 5" in run_successfully(cluster, "upgrade")
     client.write("TABLE.DROP", "customers")
     assert MARKER.decode() in run_successfully(cluster, "export", prefix="customers", position=position)
 

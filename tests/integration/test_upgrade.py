@@ -1,4 +1,4 @@
-"""A cluster of the last release is upgraded node by node under load, and its stored format is raised."""
+"""A cluster of the last release is upgraded node by node under load, and `fstore upgrade` raises its format 4."""
 
 import json
 import os
@@ -9,7 +9,7 @@ import pytest
 
 from harness.client import LATEST, get_error_code
 from harness.ports import format_address
-from harness.releases import assert_stops_at_newer_format, restart_with_binary
+from harness.releases import assert_stops_at_newer_format, restart_with_binary, start_released_primary
 from harness.request_gate import start_request_gate
 from harness.router import start_router
 from harness.scenario import Scenario, call_until_answered
@@ -78,6 +78,37 @@ def test_versions_take_over_from_each_other(cluster, binary, released_binary):
 
 
 @pytest.mark.released
+def test_log_nodes_are_upgraded_with_writes_that_the_store_lacks(cluster, binary, released_binary):
+    cluster.binary = released_binary
+    primary = cluster.start_primary(use_proxies=True)
+    log_nodes = cluster.log_nodes or cluster.enable_log_nodes()
+    cluster.binary = binary
+    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    primary.store_proxy.reject_requests("PUT", status=503)
+    follower.pause()
+    write_tables(primary.connect(), TABLES)
+    for node in [primary, *log_nodes]:
+        node.kill()
+    for node in log_nodes:
+        node.arguments[0] = str(binary)
+        node.restart()
+    follower.resume()
+    wait_until(lambda: follower.connect().call("PROMOTE") == "OK", "the follower takes over")
+    assert read_tables(follower.connect()) == TABLES
+
+    # A primary of the last release commits on the new log nodes, and a follower of it recovers from them.
+    primary.store_proxy.heal()
+    primary.restart()
+    primary.wait_for_info(state="serving", role="follower")
+    follower.wait_for_info(log_commits_on="log_nodes")
+    position = follower.connect().write("ROW.PUT", "t1", "key", "value")
+    follower.kill()
+    primary.wait_until_primary()
+    primary.wait_for_info(log_commits_on="log_nodes")
+    assert primary.connect().read("ROW.GET", "t1", "key", "AFTER", position).result == b"value"
+
+
+@pytest.mark.released
 def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
     cluster.binary = released_binary
     scenario = Scenario(cluster, is_long=False)
@@ -109,7 +140,7 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
         for cluster.binary in [released_binary, binary]:
             run_successfully(cluster, "inspect", verify=True)
 
-        assert "from 4 to 5" in run_successfully(cluster, "upgrade")
+        assert "already has stored format 5" in run_successfully(cluster, "upgrade")
         verify_progress(scenario)
         switch_primary(scenario, third)
     run_successfully(cluster, "inspect", verify=True)
@@ -148,7 +179,7 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, release
 
 
 @pytest.mark.released
-def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(cluster, binary, released_binary):
+def test_released_router_serves_during_the_upgrade_of_the_nodes(cluster, binary, released_binary):
     cluster.start_store()
     cluster.binary = released_binary
     first, second = cluster.start_primary(), cluster.start_follower(promotable=True)
@@ -171,7 +202,6 @@ def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(c
     restart_with_binary(first, binary)
     routers.append(start_router(cluster))  # Routers are upgraded after the nodes.
     verify_routers()
-    assert "from 4 to 5" in run_successfully(cluster, "upgrade")
     for node in [second, first]:
         assert node.connect().call("PROMOTE") == "OK"
         verify_routers()
@@ -182,7 +212,7 @@ def test_released_router_serves_during_the_upgrade_of_the_nodes_and_the_format(c
 
 @pytest.mark.released
 def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_binary, tmp_path):
-    primary = cluster.start_primary(create_format=4)
+    primary = cluster.start_primary()
     for node_binary, cluster.binary in [(released_binary, binary), (binary, released_binary)]:
         restart_with_binary(primary, node_binary)
         run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", {b"t": {b"k": b"v"}}), replace=True)
@@ -192,14 +222,14 @@ def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_bi
 
 @pytest.mark.released
 @pytest.mark.page_store
-def test_running_programs_of_the_last_release_stop_when_the_format_is_raised(
-    cluster, binary, released_binary, tmp_path
+def test_running_programs_of_an_older_release_stop_when_the_format_is_raised(
+    cluster, binary, released_binary, format_4_binary, tmp_path
 ):
     """The upgrade cannot see a paused follower whose address refuses connections, an importer or an exporter."""
-    primary = cluster.start_primary(create_format=4)
+    primary = start_released_primary(cluster, released_binary, create_format=4)
     client = primary.connect()
     write_tables(client, TABLES)
-    cluster.binary = released_binary
+    cluster.binary = format_4_binary
     follower = cluster.start_follower(
         promotable=True, failover_timeout="1h", advertise=format_address(cluster.reserve_ports())
     )
@@ -241,11 +271,13 @@ def test_running_programs_of_the_last_release_stop_when_the_format_is_raised(
     assert read_tables(client).keys() == TABLES.keys() | new_tables.keys()
 
 
-def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
-    primary = cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_upgrade_needs_a_primary_and_is_idempotent(cluster, released_binary):
+    primary = start_released_primary(cluster, released_binary, create_format=4)
     assert primary.has_info(stored_format=4, newest_stored_format=5)
     primary.kill()
     assert_upgrade_is_refused(cluster, "only the primary knows the members")
+    primary.arguments[0] = str(released_binary)
     primary.restart()
     primary.wait_until_primary()
     term = primary.get_info()["term"]
@@ -257,8 +289,9 @@ def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
 
 
 @pytest.mark.page_store
-def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
-    cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_upgrade_reports_a_store_that_refuses_the_root(cluster, released_binary):
+    start_released_primary(cluster, released_binary, create_format=4)
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "root"})
     assert_upgrade_is_refused(cluster, "updating the root")
 
@@ -269,8 +302,9 @@ def test_new_database_has_the_newest_format(cluster):
 
 
 @pytest.mark.page_store
-def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
-    cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_one_stalled_put_does_not_fail_the_upgrade(cluster, released_binary):
+    start_released_primary(cluster, released_binary, create_format=4)
     # After an inconclusive trial, the store check waits for the reply to each PUT. Its first round has 32.
     rule = {"methods": ["PUT"], "key_contains": "checkpoints/0000000000/"}
     cluster.page_store.set_faults(
@@ -282,9 +316,9 @@ def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
 
 
 @pytest.mark.released
-def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, released_binary):
-    primary = cluster.start_primary(create_format=4)
-    cluster.binary = released_binary
+def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, released_binary, format_4_binary):
+    primary = start_released_primary(cluster, released_binary, create_format=4)
+    cluster.binary = format_4_binary
     follower = cluster.start_follower()
     cluster.binary = binary
     wait_until(lambda: "follower0" in primary.get_info(), "the primary lists the follower")
@@ -294,10 +328,13 @@ def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, releas
 
 
 @pytest.mark.released
-def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, binary, released_binary):
-    cluster.start_primary(create_format=4)
-    successor = cluster.start_follower(promotable=True)
+def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(
+    cluster, binary, released_binary, format_4_binary
+):
+    start_released_primary(cluster, released_binary, create_format=4)
     cluster.binary = released_binary
+    successor = cluster.start_follower(promotable=True)
+    cluster.binary = format_4_binary
     follower = cluster.start_follower()
     cluster.binary = binary
     (key,) = wait_until(lambda: cluster.store.list_objects("nodes"), "the object `nodes` exists")
@@ -311,25 +348,30 @@ def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, 
 
 
 @pytest.mark.page_store
-def test_upgrade_refuses_while_the_list_of_nodes_is_unreadable(cluster):
-    cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_upgrade_refuses_while_the_list_of_nodes_is_unreadable(cluster, released_binary):
+    start_released_primary(cluster, released_binary, create_format=4)
     wait_until(lambda: cluster.store.list_objects("nodes"), "the object `nodes` exists")
     cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": "/nodes"})
     assert_upgrade_is_refused(cluster, "cannot read the list of nodes")
 
 
 @pytest.mark.page_store
-def test_repeated_upgrade_succeeds_on_a_full_store(cluster):
-    cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_repeated_upgrade_succeeds_on_a_full_store(cluster, released_binary):
+    start_released_primary(cluster, released_binary, create_format=4)
     run_successfully(cluster, "upgrade")
     cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
     assert "already has stored format 5" in run_successfully(cluster, "upgrade")
 
 
 @pytest.mark.page_store
-def test_upgrade_survives_a_takeover(cluster):
-    cluster.start_primary(create_format=4)
+@pytest.mark.released
+def test_upgrade_survives_a_takeover(cluster, released_binary):
+    start_released_primary(cluster, released_binary, create_format=4)
+    binary, cluster.binary = cluster.binary, released_binary
     follower, gate = cluster.start_follower(promotable=True), start_request_gate(cluster)
+    cluster.binary = binary
     gate.hold_from("PUT", "/checkpoints/0000000000/")
     upgrade = start_command(cluster, "upgrade", store=format_store_url(gate.port), timeout="60s")
     gate.wait_until_holding()

@@ -84,7 +84,8 @@ ClusterOptions draw_cluster_options(Random& random, bool has_log_nodes) {
     checkpoint.layout.page_bytes = 800;
   }
 
-  options.node.new_database_format = random.draw_value({kOldestWritableFormat, kNewestStoredFormat});
+  // The first claim migrates format 4.
+  options.node.new_database_format = random.draw_value({StoredFormat::k4, kNewestStoredFormat});
   options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
   options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
   if (has_history(options)) {

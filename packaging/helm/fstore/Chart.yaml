@@ -1,5 +1,5 @@
 apiVersion: v2
 name: fstore
 description: A key-value database on shared object storage, with its primary, followers, log nodes and routers
-version: 0.5.0
-appVersion: 0.5.0
+version: 0.6.0
+appVersion: 0.6.0

@@ -255,7 +255,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   } else {
     command
         .add_option("--create-format", arguments->options.node.new_database_format,
-                    "Stored format of the database, if this node creates it; fstore 0.4.0 needs 4")
+                    "Stored format of the database, if this node creates it")
         ->type_name("N")
         ->check(CLI::Range(int{fmt::underlying(kOldestWritableFormat)}, int{fmt::underlying(kNewestStoredFormat)})
                     .description(""))

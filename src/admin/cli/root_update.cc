@@ -18,7 +18,7 @@ Task<Status> ensure_root_is_current(ObjectStore& store, RootTracker& roots) {
   const Result<StoredRoot> stored = co_await roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
   FSTORE_CO_RETURN_IF_ERROR(co_await check_root(store, stored->root, {.roots = &roots}));
-  co_return check_format_is_writable(*roots.get_newest_root());
+  co_return check_settings_are_writable(*roots.get_newest_root());
 }
 
 // Returns a root that was stored after the backup of `root`.

@@ -71,7 +71,7 @@ Status upgrade_database(UpgradeOptions options) {
     const monitoring::ClusterSample sample = prober.take_sample();
     FSTORE_RETURN_IF_ERROR(sample.root);
     const Root& root = *sample.root;
-    FSTORE_RETURN_IF_ERROR(check_format_is_writable(root));
+    FSTORE_RETURN_IF_ERROR(check_settings_are_writable(root));
     if (root.stored_format == kNewestStoredFormat) {
       // An earlier run may have failed before it stored the backup of the root.
       if (!runner.run_task(is_format_backed_up(**store, root)))

@@ -285,7 +285,7 @@ class StatusBuilder {
       add_problem("{} does not receive the log from the primary", address);
     }
     if (node.get_number("term") && node.get_number("newest_stored_format") < fmt::underlying(kOldestWritableFormat)) {
-      add_problem("{} runs a version of fstore before 0.4.0", address);
+      add_problem("{} runs a version of fstore before 0.5.0", address);
     }
     for (const auto& [name, message] : list_problems(node)) add_problem("{}: {}", address, message);
   }

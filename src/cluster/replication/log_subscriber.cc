@@ -84,7 +84,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   const Result<Hello> hello = has_message_type<Heartbeat>(**bytes) ? Hello() : decode_message<Hello>(**bytes);
   FSTORE_CO_RETURN_IF_ERROR(hello);
   if (hello->newest_stored_format < kOldestWritableFormat) {
-    co_return make_error(ErrorCode::kPermissionDenied, "it runs a version of fstore before 0.4.0; stop or upgrade it");
+    co_return make_error(ErrorCode::kPermissionDenied, "it runs a version of fstore before 0.5.0; stop or upgrade it");
   }
 
   Stream stream{channel, *hello};

@@ -7,7 +7,7 @@ namespace fstore {
 Root migrate_root(Root root, std::string_view location) {
   if (root.stored_format >= kOldestWritableFormat) return root;
   root.stored_format = kOldestWritableFormat;
-  root.location = location;
+  if (root.location.empty()) root.location = location;
   return root;
 }
 
@@ -17,6 +17,10 @@ Status check_format_is_writable(const Root& root) {
                     "the database has stored format {}, which this version only reads; start a primary of this "
                     "version, which migrates it to format {}, or use the tools of the version that wrote it",
                     fmt::underlying(root.stored_format), fmt::underlying(kOldestWritableFormat));
+}
+
+Status check_settings_are_writable(const Root& root) {
+  return root.stored_format >= StoredFormat::k4 ? Status() : check_format_is_writable(root);
 }
 
 Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat format) {

@@ -13,7 +13,7 @@ ClusterSample make_healthy_sample(int64_t time_ms) {
   const client::InfoFields common = {{"state", "serving"},
                                      {"database_id", "0000000000000007"},
                                      {"term", "2"},
-                                     {"newest_stored_format", "4"},
+                                     {"newest_stored_format", "5"},
                                      {"process_id", "9"},
                                      {"uptime_ms", std::to_string(time_ms)},
                                      {"reads_total", std::to_string(10 * time_ms)},
@@ -105,7 +105,7 @@ TEST(StatusReport, EachProblemDegradesTheCluster) {
                                    {"a:1", "role", "primary", "earlier term"},
                                    {"a:1", "problem_store_failing", "\x1b[2J", R"(a:1: \\x1b[2J)"},
                                    {"p:1", "problem_writes_failing", "1 recent write", "p:1: 1 recent write"},
-                                   {"a:1", "newest_stored_format", "3", "before 0.4.0"},
+                                   {"a:1", "newest_stored_format", "4", "before 0.5.0"},
                                    {"p:1", "follower0", "connected=0,address=a:1", "a:1 does not receive the log"}}) {
     ClusterSample sample = make_healthy_sample(2000);
     (*sample.nodes.at(test.address).info)[test.field] = test.value;

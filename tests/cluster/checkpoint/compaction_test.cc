@@ -87,16 +87,6 @@ TEST_F(CompactionTest, RunsGrowUnderScatteredWritesAndAreMergedAfterwards) {
   expect_model_rows(1);
 }
 
-TEST_F(CompactionTest, StoredFormat4KeepsItsRunsSmall) {
-  options_.node.new_database_format = StoredFormat::k4;
-  options_.node.primary.checkpoint.merge_budget_pack_count = 256;
-  start_with_table();
-  write_scattered_rows(20);
-  EXPECT_EQ(get_branch_count("runs merged into a run"), 0);
-  EXPECT_LT(count_run_bytes(get_descriptor(1)), 8 * kRowsPerSecond * 220);
-  expect_model_rows(1);
-}
-
 TEST_F(CompactionTest, CheckpointsDoNotWaitForCompactionsAndReportTheBacklog) {
   options_.node.primary.checkpoint.retention = 10min;
   start_with_table();
