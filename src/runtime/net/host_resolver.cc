@@ -31,7 +31,7 @@ class HostResolver::State : public std::enable_shared_from_this<State> {
   explicit State(std::string address)
       : address_(std::move(address)),
         is_numeric_(has_numeric_host(address_)),
-        result_(make_error(ErrorCode::kUnavailable, "timeout while resolving '{}'", address_)) {
+        result_(make_timeout_error()) {
     if (is_numeric_) look_up_addresses();
   }
 
@@ -47,13 +47,19 @@ class HostResolver::State : public std::enable_shared_from_this<State> {
     return was_lookup_slow_ ? kDistantPast : start_time_ + kRefreshTimeout;
   }
 
-  Result<Addresses> get_result() {
+  // `generation` is that of the signal before the caller's wait.
+  Result<Addresses> get_result(uint64_t generation) {
     const MutexLock lock(mutex_);
+    if (!result_ && is_looking_up_ && lookup_finished_.get_generation() == generation) return make_timeout_error();
     return result_;
   }
   Signal& get_lookup_signal() { return lookup_finished_; }
 
  private:
+  [[nodiscard]] tl::unexpected<Error> make_timeout_error() const {
+    return make_error(ErrorCode::kUnavailable, "timeout while resolving '{}'", address_);
+  }
+
   void start_lookup() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     try {
       std::thread([state = shared_from_this()] {
@@ -98,7 +104,7 @@ Task<Result<HostResolver::Addresses>> HostResolver::get_addresses(TimePoint dead
   const TimePoint now = get_current_time();
   deadline = std::min(deadline, state->refresh_result(now));
   if (deadline > now) co_await lookup_finished.wait_for_change(generation, deadline);
-  co_return state->get_result();
+  co_return state->get_result(generation);
 }
 
 }  // namespace fstore
