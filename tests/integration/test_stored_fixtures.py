@@ -81,7 +81,10 @@ def test_tools_read_and_copy_a_stored_database_but_write_no_old_format(cluster, 
     upload_fixture(cluster, version)
     # It keeps the format, and replaces the address in the root, to which the tools connect.
     binary = request.getfixturevalue("released_binary" if version == "format-5" else "format_4_binary")
-    assert start_released_primary(cluster, binary).stop() == 0
+    primary = start_released_primary(cluster, binary)
+    # Otherwise the root of its first checkpoint could arrive after its exit.
+    primary.wait_for_checkpoint(primary.get_info()["applied_position"])
+    assert primary.stop() == 0
     objects, root = cluster.store.list_objects("packs/"), cluster.store.get_object("root")
     run_successfully(cluster, "history")
     url = format_store_url(cluster.store_port) + "-copy"
