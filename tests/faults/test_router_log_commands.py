@@ -34,6 +34,7 @@ def test_routed_consumers_leave_a_follower_without_the_store(cluster):
 
 def test_recovering_node_reports_no_stored_position(cluster):
     """Its checkpoint is below the position that it has reported before its restart."""
+    cluster.uses_log_nodes = False  # With them, a follower needs a primary.
     primary = cluster.start_primary(checkpoint_interval="1h")
     follower = cluster.start_follower(use_proxies=True)
     writer = primary.connect()

@@ -11,6 +11,7 @@ pytestmark = pytest.mark.page_store
 
 @pytest.fixture
 def router(cluster):
+    cluster.uses_log_nodes = False  # They would still have the writes.
     primary = cluster.start_primary(create_history="1h")
     client = primary.connect()
     client.write("TABLE.CREATE", "shop:orders")
