@@ -25,6 +25,9 @@ GENERATION = "quorum/member/stored_generation.cc"
 RECOVERY = "quorum/client/tail_recovery.cc"
 SWITCHES = "cluster/quorum_log/switching_appender.cc"
 APPENDER = "cluster/quorum_log/generation_appender.cc"
+SKIPPED_SEARCH = Edit(
+    "cluster/quorum_log/hidden_generation.cc", "size() < quorum::kQuorumSize) co", "size() < SIZE_MAX) co"
+)
 MUTATIONS: dict[str, list[Edit]] = {
     # The new term reaches the store only with the first checkpoint, so only a higher term deposes the candidate.
     "term-in-root": [
@@ -160,15 +163,12 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(root));", "")],
-    "quorum-hidden-generation": [
-        Edit(
-            "cluster/quorum_log/quorum_log.cc",
-            "if (!generation) co_return Status();",
-            "if (term > 0) co_return Status();",
-        )
-    ],
+    "quorum-hidden-generation": [SKIPPED_SEARCH],
+    # The search seals the deposed primary's generation, and an overlap's last batches meet the seal in the store.
     "quorum-switch-meets-seal": [
-        Edit(SWITCHES, "if (is_sealed == false) co_return true;", "if (is_sealed.has_value()) co_return true;")
+        Edit(SWITCHES, "if (is_sealed == false) co_return true;", "if (is_sealed.has_value()) co_return true;"),
+        Edit(APPENDER, "unmarked_count = batch_count_;", "unmarked_count = 0;"),
+        SKIPPED_SEARCH,
     ],
     "segment-copy": [
         Edit(
@@ -309,6 +309,7 @@ MUTATIONS: dict[str, list[Edit]] = {
 
 # Without one of these, the nodes stop or wait, although the fault model says that they go on.
 LIVENESS_MUTATIONS = {
+    "segment-copy",
     "seal-implied-by-next-term",
     "outdated-root",
     "root-succession",

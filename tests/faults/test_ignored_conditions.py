@@ -236,3 +236,40 @@ def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate, m
     else:
         cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
     assert_primary_refuses_to_start(cluster)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="without a backup, only unreachable log nodes know the generation")
+def test_hidden_generation_without_a_backup_survives_an_outage_of_the_log_nodes(cluster, gate):
+    primary = cluster.start_primary(store=gate.url)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    outdated_root = cluster.store.get_object("root")
+    gate.is_refused = lambda method, key: method == "PUT" and key.startswith(("log/", "history/"))
+    log_nodes = cluster.enable_log_nodes()
+    write_rows(primary)
+    for process in (primary, *log_nodes):
+        process.kill()
+    cluster.store.put_object("root", outdated_root)
+    cluster.start_primary()
+    for node in log_nodes:
+        node.restart()
+    assert count_rows_after_restart(cluster) == ROW_COUNT
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="two ignored conditions remove both fences of a deposed primary")
+def test_write_survives_ignored_conditions_of_both_the_root_and_the_seal(cluster, gate):
+    deposed = cluster.start_primary(checkpoint_interval="1h")
+    client = deposed.connect()
+    client.write("TABLE.CREATE", "t")
+    deposed.pause()
+    outdated_root = cluster.store.get_object("root")
+    gate.is_selected = lambda key, size: key.startswith("log/0000000002/")
+    gate.is_refused = lambda method, key: method == "PUT" and gate.delayed_key is not None
+    successor = cluster.spawn_node("primary", store=gate.url, checkpoint_interval="1h")
+    gate.wait_until_delayed()
+    successor.kill()
+    cluster.store.put_object("root", outdated_root)
+    cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": "/log/0000000001/"})
+    deposed.resume()
+    is_acknowledged = isinstance(client.call("ROW.PUT", "t", "key", "value"), int)
+    gate.apply_without_condition()  # The slot is empty, so the condition holds.
+    assert not is_acknowledged or count_rows_after_restart(cluster) == 1

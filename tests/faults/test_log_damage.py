@@ -274,6 +274,22 @@ def test_starting_node_waits_for_a_paused_follower_that_has_the_lost_segments(cl
         wait_until(lambda: "has applied it" in node.read_log(), "the follower reports the lost segment")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a takeover does not wait for a paused follower without a limit")
+def test_lost_segments_survive_a_long_pause_of_the_follower_that_has_them(cluster):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    holder = cluster.start_follower()
+    write_rows(primary, 1)
+    assert count_rows(holder) == 1
+    wait_until(lambda: holder.address.encode() in read_node_lists(cluster), "the store lists the follower")
+    primary.kill()
+    cluster.store.delete_object(list_first_term(cluster)[-1])
+    holder.pause()
+    successor = cluster.start_primary()
+    holder.kill()
+    assert count_rows(successor) == 1
+
+
 @pytest.mark.parametrize("lost_count", [1, 20])
 def test_successor_restores_lost_last_segments_from_a_follower(cluster, lost_count):
     primary = cluster.start_primary(**NO_CHECKPOINTS)

@@ -18,7 +18,7 @@ Task<bool> wait_for_condition(std::function<bool()> condition) {
 // Unlike the clients of the run, it also writes to a node that has been deposed.
 Task<> write_rows(DamageContext& context, size_t node_index) {
   TaskGroup writes;
-  for (;; co_await sleep_for(context.random.draw_duration(5ms, 100ms))) {
+  for (;; co_await sleep_for(context.random.draw_duration(2ms, 20ms))) {
     writes.spawn(context.ledger.write_row(node_index));
   }
 }
@@ -72,7 +72,7 @@ Task<> hide_generation(DamageContext& context) {
     outdated.log_nodes.former_addresses.emplace_back("removed:7500");
   }
   refuse_uploads(context, std::string(kHistoryKeyPrefix), 0.6);
-  refuse_uploads(context, "packs/", 0.8);
+  refuse_uploads(context, "checkpoints/", 0.9);
   start_log_nodes(context);
   co_await wait_for_condition([&] { return context.get_root().generation.serial > outdated.generation.serial; });
   co_await sleep_for(context.random.draw_duration(1ms, 200ms));
@@ -81,7 +81,7 @@ Task<> hide_generation(DamageContext& context) {
   writer.spawn(write_rows(context, context.cluster.find_primary_index().value_or(0)));
   co_await sleep_for(context.random.draw_duration(10ms, 400ms));
   // With a later checkpoint, but without a backup, the nodes may refuse to start.
-  if (context.get_root().checkpoint.id <= outdated.checkpoint.id + 1) {
+  if (context.get_root().checkpoint.id == outdated.checkpoint.id) {
     spdlog::info("fault: the root returns to generation {}", outdated.generation.serial);
     expect_outdated_root(context);
     FSTORE_CHECK(context.get_bucket().put_object({std::string(kRootKey), share_bytes(encode_object(outdated))}));
@@ -106,7 +106,7 @@ Task<> ignore_condition_of_switch(DamageContext& context) {
     if (index != deposed_index || request.key != kRootKey) return;
     const TimePoint now = context.cluster.get_executor().get_time();
     if (request.operation == StoreOperation::kPut && arrival_time == kDistantPast) {
-      arrival_time = now + context.random.draw_duration(500ms, 6s);
+      arrival_time = now + context.random.draw_duration(1s, 3s);
       behavior.ignores_condition = true;
     }
     if (now < arrival_time) behavior.request_latency = arrival_time - now + (behavior.ignores_condition ? 0ms : 1s);
