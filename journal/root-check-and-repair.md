@@ -39,3 +39,5 @@ A late root update, refused backups and a lost newest manifest left no evidence,
 
 **Still open.** A full store needs that space, so nothing is kept there. The expected failure now deletes those segments itself. If the lost checkpoint had released packs,
 their rows are unreadable after the start, as for any lost pack.
+
+Reserving space for the backup was considered and not built: the space that a deleted reserve frees is not ours on a shared disk, and a quota can be lowered.
