@@ -95,7 +95,8 @@ Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
 }
 
 Result<Root> DatabaseClient::read_root_once() {
-  Result<Root> root = run_task(read_object<Root>(*store_, {std::string(kRootKey), {}, Priority::kControl}));
+  Result<Root> root =
+      run_task(read_object_or_confirm_absence<Root>(*store_, {std::string(kRootKey), {}, Priority::kControl}));
   if (!root || database_id_ == 0 || root->database_id == database_id_) return root;
   return make_error(ErrorCode::kPreconditionFailed, "database {:016x} has replaced database {:016x} in {}",
                     root->database_id, database_id_, options_.store.url);

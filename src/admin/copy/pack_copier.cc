@@ -7,6 +7,7 @@
 #include <set>
 
 #include "runtime/base/scheduling.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore::copy {
 namespace {
@@ -184,7 +185,8 @@ class PackCopier {
 
   Task<Result<StoredObject>> get_object(ObjectStore& store, const GetRequest& request) const {
     if (&store == &destination_.get_store()) return destination_.get_object(request);
-    return inspect::retry_while_unavailable(options_.retry_timeout, [&] { return store.get_object(request); });
+    return inspect::retry_while_unavailable(options_.retry_timeout,
+                                            [&] { return get_object_or_confirm_absence(store, request); });
   }
 
   Future<inspect::PackCheck> start_check(SharedBytes body, const PackUsage& usage) {

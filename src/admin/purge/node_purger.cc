@@ -218,8 +218,8 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
 
 Result<size_t> NodePurger::count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks) {
   const Result<StoredMembers> members = database_.retry_request([&]() -> Result<StoredMembers> {
-    Result<StoredMembers> stored =
-        database_.run_task(read_object<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
+    Result<StoredMembers> stored = database_.run_task(
+        read_object_or_confirm_absence<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
     if (!stored && !may_have_unrecorded_disks_ && nodes.includes_members) return StoredMembers();
     return stored;
   });

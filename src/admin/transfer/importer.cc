@@ -9,6 +9,7 @@
 #include "admin/transfer/table_uploader.h"
 #include "admin/transfer/text.h"
 #include "runtime/client/resp.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore::transfer {
 namespace {
@@ -155,7 +156,8 @@ class Importer {
   Result<std::optional<uint64_t>> read_token(LeaseId import) {
     const std::string key = get_token_key(import);
     return database_.retry_request([&]() -> Result<std::optional<uint64_t>> {
-      const Result<StoredObject> object = database_.wait_for_future(database_.get_store().get_object({key}));
+      const Result<StoredObject> object =
+          database_.run_task(get_object_or_confirm_absence(database_.get_store(), {key}));
       if (has_error_code(object, ErrorCode::kNotFound)) return std::nullopt;
       FSTORE_RETURN_IF_ERROR(object);
       if (const std::optional<StoredToken> stored = decode_value<StoredToken>(*object->body)) return stored->token;

@@ -1,8 +1,7 @@
 #include "admin/transfer/page_batch.h"
 
-#include <algorithm>
-
 #include "storage/format/page_compression.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore::transfer {
 namespace {
@@ -35,16 +34,22 @@ Result<PageBatch> PageBatch::read_pages(const TableSource& source, std::vector<P
   }
   std::erase_if(pages, PageFile::has_page);
   const std::vector<PackRange> ranges = plan_ranges(pages);
-  const auto start_read = [&](const PackRange& range) {
-    return database.get_store().get_object({get_pack_key(range.pages.front().pack), range.bytes});
+  const auto make_request = [](const PackRange& range) {
+    return GetRequest{get_pack_key(range.pages.front().pack), range.bytes};
   };
   std::vector<Future<Result<StoredObject>>> objects;
-  std::ranges::transform(ranges, std::back_inserter(objects), start_read);
+  objects.reserve(ranges.size());
+  for (const PackRange& range : ranges) objects.push_back(database.get_store().get_object(make_request(range)));
   for (size_t index = 0; index < ranges.size(); ++index) {
+    const PackRange& range = ranges[index];
     int attempt_count = 0;
     FSTORE_RETURN_IF_ERROR(database.retry_request([&] {
-      if (++attempt_count > 1) objects[index] = start_read(ranges[index]);
-      return batch.add_range(ranges[index], database.wait_for_future(objects[index]));
+      if (++attempt_count == 1) {
+        const Result<StoredObject> object = database.wait_for_future(objects[index]);
+        if (!has_error_code(object, ErrorCode::kNotFound)) return batch.add_range(range, object);
+      }
+      return batch.add_range(
+          range, database.run_task(get_object_or_confirm_absence(database.get_store(), make_request(range))));
     }));
   }
   return batch;

@@ -6,6 +6,7 @@
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore {
 namespace {
@@ -37,7 +38,11 @@ Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader, PageCache
 
 Task<PageFetcher::Pages> BackgroundReader::fetch_range(std::vector<PageReference> pages,
                                                        PageCache::Admission admission) {
-  PageFetcher::Pages fetched = co_await fetcher_.fetch_pages(pages, Priority::kBackground, admission);
+  const auto fetch_pages = [&](ObjectStore& /*store*/, const GetRequest& request) {
+    return fetcher_.fetch_pages(pages, request.priority, admission);
+  };
+  PageFetcher::Pages fetched = co_await read_or_confirm_absence<PageFetcher::Pages::value_type>(
+      store_, {get_pack_key(pages.front().pack)}, fetch_pages);
   if (!fetched && is_transient_read_error(fetched.error())) report_failed_read(pages);
   co_return fetched;
 }

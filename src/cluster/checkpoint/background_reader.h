@@ -4,6 +4,7 @@
 
 #include "cache/fetch/page_loader.h"
 #include "runtime/base/task_group.h"
+#include "storage/object_store/object_store.h"
 
 namespace fstore {
 
@@ -14,9 +15,9 @@ namespace fstore {
 // wait for these packs, and their reads have a separate, small limit.
 class BackgroundReader {
  public:
-  explicit BackgroundReader(PageFetcher& fetcher) : fetcher_(fetcher) {}
+  BackgroundReader(PageFetcher& fetcher, ObjectStore& store) : fetcher_(fetcher), store_(store) {}
 
-  // As PageLoader::fetch_missing_pages().
+  // As PageLoader::fetch_missing_pages(), but with kNotFound only for a pack that a listing omits.
   Task<Status> fetch_missing_pages(PageLoader& loader,
                                    PageCache::Admission admission = PageCache::Admission::kProbation);
   Task<> wait_for_capacity();
@@ -30,6 +31,7 @@ class BackgroundReader {
   Task<> retry_failed_read(std::vector<PageReference> pages);
 
   PageFetcher& fetcher_;
+  ObjectStore& store_;
   std::set<PackId> failing_packs_;
   TaskGroup requests_;
   TaskGroup failing_pack_requests_;

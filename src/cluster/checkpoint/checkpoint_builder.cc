@@ -177,6 +177,10 @@ CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const Tab
                                      SparsePacks sparse_packs, const BackgroundWork& background)
     : context_(context),
       catalog_(catalog),
+      old_catalog_{.checkpoint = catalog.checkpoint,
+                   .unreleased_subtrees = catalog.unreleased_subtrees,
+                   .leases = catalog.leases,
+                   .log_time_ms = catalog.log_time_ms},
       packs_(packs),
       flush_inputs_(
           std::make_shared<FlushInputs>(std::move(memtables), layout, kMaxMergePackCount * packs.get_pack_bytes(),
@@ -229,7 +233,20 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
     tasks.spawn(write_table(table));
   }
   co_await tasks.join();
-  co_return Output{extract_manifest(), std::move(page_list_), std::move(old_pack_usages_), has_release_failed_};
+  co_return Output{extract_manifest(), std::move(page_list_), old_pack_usages_, has_release_failed_};
+}
+
+void CheckpointBuilder::roll_back_catalog() {
+  old_catalog_.packs = std::move(catalog_.packs);
+  old_catalog_.position_gaps = std::move(catalog_.position_gaps);
+  catalog_ = std::move(old_catalog_);
+  for (const PackUsage& usage : old_pack_usages_) {
+    if (usage.live_bytes == 0) {
+      catalog_.packs.erase(usage.pack);
+    } else {
+      catalog_.packs.insert_or_assign(usage.pack, usage);
+    }
+  }
 }
 
 void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {

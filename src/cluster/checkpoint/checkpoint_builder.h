@@ -19,8 +19,7 @@ namespace fstore {
 
 // Advances a catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
 // Workers build the pages of the new rows, in parallel by table, while earlier packs upload.
-// The work is proportional to the changes. Pages that cannot be read stay as they are, so there is nothing to roll
-// back.
+// The work is proportional to the changes. Pages that cannot be read stay as they are.
 class CheckpointBuilder {
  public:
   struct Output {
@@ -47,6 +46,8 @@ class CheckpointBuilder {
 
   // The pages are durable only after PackWriter::flush_packs().
   Task<Output> build_checkpoint(Duration pacing_period = {});
+  // Undoes the changes to the catalog, once build_checkpoint() has finished or been cancelled. It removes all tables.
+  void roll_back_catalog();
 
  private:
   class TableSink;
@@ -67,6 +68,7 @@ class CheckpointBuilder {
 
   CheckpointContext context_;
   Catalog& catalog_;
+  Catalog old_catalog_;  // Without its tables, packs and position gaps.
   PackWriter& packs_;
   std::shared_ptr<FlushInputs> flush_inputs_;
   SparsePacks sparse_packs_;

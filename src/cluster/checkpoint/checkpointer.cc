@@ -38,7 +38,7 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
       options_(options),
       root_(std::move(root)),
       packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes, first_page_id),
-      reader_(context.fetcher),
+      reader_(context.fetcher, context.store),
       backlog_(context, options_, reader_, packs_),
       feedback_(std::move(feedback)) {}
 
@@ -70,9 +70,6 @@ Task<> Checkpointer::run() {
 }
 
 Task<> Checkpointer::load_catalog() {
-  backlog_.clear_tables();
-  recount_.cancel_recount();
-  purge_.restart_merges();
   options_.layout.format = context_.roots.get_newest_root()->stored_format;  // It decides which merges are overdue.
   std::set<TableId> overdue_tables;                                          // In any of the manifests.
   for (Backoff backoff;; co_await backoff.sleep()) {
@@ -140,14 +137,14 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
       if (Memtables memtables = find_new_memtables(); !memtables.empty()) co_return memtables;
       co_await published.wait_for_change(generation, get_idle_time());
     } while (get_current_time() < get_idle_time());
-    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
-        !backlog_.list_staged_tables().empty() || purge_.needs_checkpoint()) {
-      co_return find_new_memtables();
-    }
     // An unadopted manifest is left to supersede_unadopted_manifests().
     if (get_current_time() >= verification_time_ &&
         context_.engine.get_snapshot()->checkpoint.id == root_.root.checkpoint.id) {
       tasks_.spawn(verify_stored_catalog());
+    }
+    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
+        !backlog_.list_staged_tables().empty() || purge_.needs_checkpoint()) {
+      co_return find_new_memtables();
     }
     update_backlog({});  // A table that has turned out to be unreadable loses its limit.
   }
@@ -266,14 +263,15 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     if (pack.is_complete()) rewritten_packs.push_back(id);
   }
   const bool is_part_of_one_pack = rewritten_packs.empty() && !sparse_packs.packs.empty();
-  TaskGroup builder;
-  Future<CheckpointBuilder::Output> built =
-      builder.spawn(build_checkpoint(std::move(memtables), std::move(sparse_packs)));
+  std::unique_ptr<CheckpointBuilder> builder = create_builder(std::move(memtables), std::move(sparse_packs));
+  TaskGroup build;
+  Future<CheckpointBuilder::Output> built = build.spawn(build_checkpoint(*builder));
   if (!co_await wait_for_packs(built)) {
-    builder.cancel_all();
-    co_await abandon_checkpoint(first_pack, collector);
+    build.cancel_all();
+    abandon_checkpoint(*builder, first_pack, collector);
     co_return Status();
   }
+  builder.reset();  // It holds the memtables.
   CheckpointBuilder::Output output = built.take_value();
   pack_selector_->record_checkpoint(only_relocates && !output.manifest.packs.empty());
   // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
@@ -333,17 +331,20 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   co_return Status();
 }
 
-Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtables, SparsePacks sparse_packs) {
+std::unique_ptr<CheckpointBuilder> Checkpointer::create_builder(Memtables memtables, SparsePacks sparse_packs) {
   MergeBacklog* backlog = is_reclaiming_ ? nullptr : &backlog_;
   for (const TableId table : CheckpointBuilder::list_affected_tables(memtables, sparse_packs, backlog)) {
     if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) {
       catalog_.tables.emplace_hint(catalog_.tables.end(), table, std::move(*entry));
     }
   }
-  CheckpointBuilder::Output output =
-      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, std::move(memtables),
-                                 std::move(sparse_packs), {backlog, &reader_, &recount_})
-          .build_checkpoint(pacing_.start_run());
+  return std::make_unique<CheckpointBuilder>(context_, options_.layout, catalog_, packs_, std::move(memtables),
+                                             std::move(sparse_packs),
+                                             CheckpointBuilder::BackgroundWork{backlog, &reader_, &recount_});
+}
+
+Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(CheckpointBuilder& builder) {
+  CheckpointBuilder::Output output = co_await builder.build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
   pack_selector_->replace_packs(output.old_pack_usages, output.manifest.packs);
   // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
@@ -367,7 +368,8 @@ Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built
 }
 
 // The space of its packs goes to checkpoints without log, which are small and release the garbage in sparse packs.
-Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& collector) {
+// The catalog is restored in memory, because the store may have lost a manifest that only this node can replace.
+void Checkpointer::abandon_checkpoint(CheckpointBuilder& builder, PackId first_pack, GarbageCollector& collector) {
   record_rare_branch("checkpoint abandoned because the store is full");
   spdlog::warn("checkpoint {} does not fit into the store: rewriting sparse packs first", root_.root.checkpoint.id + 1);
   packs_.discard_packs();
@@ -375,7 +377,21 @@ Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& col
   sparse_packs_.reset();
   written_pack_count_ = 0;
   is_reclaiming_ = true;
-  co_await load_catalog();
+  builder.roll_back_catalog();
+  pack_selector_ = std::make_unique<PackSelector>(catalog_, options_.pack_bytes);
+  backlog_.clear_tables();
+  recount_.cancel_recount();
+  purge_.restart_merges();
+  Manifest overdue;
+  for (TableId first_table = 0;;) {
+    std::vector<CatalogEntry> entries = tables_.list_entries(first_table, options_.catalog_shard_entry_count);
+    if (entries.empty()) break;
+    first_table = entries.back().id + 1;
+    for (CatalogEntry& entry : entries) {
+      if (is_merge_overdue(entry.descriptor, options_.layout)) overdue.tables.push_back(std::move(entry));
+    }
+  }
+  update_backlog(overdue);
 }
 
 bool Checkpointer::is_full_catalog_due() const {

@@ -51,9 +51,10 @@ class Checkpointer {
   Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector, HistoryKeeper& history);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
-  Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
+  std::unique_ptr<CheckpointBuilder> create_builder(Memtables memtables, SparsePacks sparse_packs);
+  Task<CheckpointBuilder::Output> build_checkpoint(CheckpointBuilder& builder);
   Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built) const;
-  Task<> abandon_checkpoint(PackId first_pack, GarbageCollector& collector);
+  void abandon_checkpoint(CheckpointBuilder& builder, PackId first_pack, GarbageCollector& collector);
   [[nodiscard]] bool is_full_catalog_due() const;
   Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
   Task<> upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads);

@@ -6,6 +6,7 @@
 
 #include "runtime/base/backoff.h"
 #include "storage/metadata/root_check.h"
+#include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
 
 namespace fstore {
@@ -18,6 +19,8 @@ constexpr Duration kEmptyPrefixPollInterval = 100ms;
 constexpr int kMinEmptyListingCount = 3;
 constexpr Duration kEmptyListingSpacing = 10ms;
 
+bool is_intact_root(std::string_view body) { return decode_object<Root>(body).has_value(); }
+
 // Called after the root was found missing. Succeeds if the caller should read the root again at once.
 Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root,
                                int& empty_listing_count) {
@@ -25,8 +28,11 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std
   FSTORE_CO_RETURN_IF_ERROR(first_key);
   if (*first_key) {
     empty_listing_count = 0;
+    const auto read_root = [&](ObjectStore& /*store*/, const GetRequest& /*request*/) { return roots.read_root(); };
     // The root is created first and never deleted, so it exists by now if fstore wrote the object.
-    const Result<StoredRoot> root = co_await roots.read_root();
+    const Result<StoredRoot> root =
+        co_await read_or_confirm_absence<StoredRoot>(store, {std::string(kRootKey), {}, Priority::kControl}, read_root);
+    if (has_error_code(root, ErrorCode::kUnavailable)) co_return tl::unexpected(root.error());
     if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'; if the "
@@ -66,7 +72,8 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
       const Status status = co_await initialize_prefix(store, roots, new_root, empty_listing_count);
       if (status) continue;
       error = status.error();
-    } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {
+    } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count >= kMaxCorruptReadCount &&
+               co_await is_damage_stored(store, std::string(kRootKey), is_intact_root)) {
       errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message +
                                                  "; if the store has damaged it, run fstore repair"});
     }

@@ -4,12 +4,14 @@
 #include "storage/format/object_keys.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/history_policy.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore {
 
 Task<Result<std::string>> find_first_segment(ObjectStore& store, LogSlot slot) {
   for (;; ++slot.term) {
-    const Result<StoredObject> object = co_await store.get_object({get_log_key(slot), ByteRange{0, kEnvelopeBytes}});
+    const Result<StoredObject> object =
+        co_await get_object_or_confirm_absence(store, {get_log_key(slot), ByteRange{0, kEnvelopeBytes}});
     FSTORE_CO_RETURN_IF_ERROR(object);
     if (has_object_type(*object->body, ObjectType::kSegment)) co_return get_log_key(slot);
     FSTORE_CO_RETURN_IF_ERROR(decode_object<Seal>(*object->body));
@@ -19,7 +21,8 @@ Task<Result<std::string>> find_first_segment(ObjectStore& store, LogSlot slot) {
 Task<Result<bool>> has_first_segment(ObjectStore& store, const Root& root, LogSlot slot) {
   const Result<std::string> key = co_await find_first_segment(store, slot);
   if (key || key.error().code == ErrorCode::kCorrupt) co_return true;
-  // A "not found" may be false, and the store may list a segment that it cannot deliver.
+  if (key.error().code == ErrorCode::kNotFound) co_return false;
+  // The store may list a segment that it cannot deliver.
   const Result<LogListing> listing = co_await LogListing::list_from(store, root, slot);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   while (listing->is_seal(slot)) ++slot.term;

@@ -61,7 +61,8 @@ Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, co
   HeldPacks packs;
   if (root.history.checkpoints.empty()) co_return packs;
   if (!root.history.held_pack_list_key.empty()) {
-    const Result<HeldPackList> list = co_await read_object<HeldPackList>(store, {root.history.held_pack_list_key});
+    const Result<HeldPackList> list =
+        co_await read_object_or_confirm_absence<HeldPackList>(store, {root.history.held_pack_list_key});
     FSTORE_CO_RETURN_IF_ERROR(list);
     for (const ReleasedPack& released : list->packs) add_pack_if_held(released, root, catalog, packs);
   }

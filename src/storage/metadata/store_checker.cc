@@ -18,6 +18,9 @@ constexpr size_t kTrialCount = 8;
 constexpr size_t kWriterCount = 4;
 constexpr Duration kLateWriteTime = 1s;
 constexpr size_t kMaxSlowTrialCount = 256;
+// A "not found" may come from a proxy or a restarting store, so it is a violation only if it recurs after this time.
+constexpr Duration kMinMissDuration = 3s;
+constexpr Duration kRepeatedCheckInterval = 2s;
 
 tl::unexpected<Error> make_violation(std::string_view cause) {
   return make_error(ErrorCode::kUnsupported, "the store cannot hold a database safely: {}", cause);
@@ -152,8 +155,21 @@ class Trial {
 }  // namespace
 
 Task<> StoreChecker::run(bool is_required) {
+  co_await run_trials(is_required);
+  tasks_.spawn(repeat_check());
+}
+
+Task<> StoreChecker::repeat_check() {
+  while (violation_ && !is_violation_permanent_) {
+    co_await sleep_for(kRepeatedCheckInterval);
+    co_await run_trials(/*is_required=*/false);
+    if (!violation_) spdlog::info("the store passes its check again");
+  }
+}
+
+Task<> StoreChecker::run_trials(bool is_required) {
   Backoff backoff;
-  for (bool is_failing = false; passed_trial_count_ < kTrialCount;) {
+  for (bool is_failing = violation_.has_value(); passed_trial_count_ < kTrialCount;) {
     const size_t earlier_count = passed_trial_count_;
     const size_t trial_count = is_failing ? 1 : kTrialCount - earlier_count;
     TaskGroup trials;
@@ -161,13 +177,18 @@ Task<> StoreChecker::run(bool is_required) {
     co_await trials.join();
     if (pending_violation_) {
       co_await delete_late_objects();
-      violation_ = pending_violation_;
-      errors_.report_permanent_error("this node will not become the primary: " + violation_->message);
+      violation_ = std::exchange(pending_violation_, std::nullopt);
+      if (is_violation_permanent_) {
+        errors_.report_permanent_error("this node will not become the primary: " + violation_->message);
+      } else {
+        errors_.report_error("this node cannot become the primary", {ErrorCode::kUnavailable, violation_->message});
+      }
       co_return state_changed_.notify_all();
     }
     is_failing = passed_trial_count_ <= earlier_count;
     if (is_failing) co_await backoff.sleep();
   }
+  violation_.reset();
   co_await delete_late_objects();
 }
 
@@ -177,7 +198,7 @@ Task<> StoreChecker::delete_late_objects() {
   co_await sleep_for(kLateWriteTime);
   std::vector<Future<Status>> deletions;
   deletions.reserve(slow_trial_keys_.size());
-  for (const std::string& key : slow_trial_keys_) deletions.push_back(store_.delete_object(key));
+  for (const std::string& key : std::exchange(slow_trial_keys_, {})) deletions.push_back(store_.delete_object(key));
   for (Future<Status>& deletion : deletions) std::ignore = co_await deletion;
 }
 
@@ -195,6 +216,7 @@ Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   Trial trial(store_, key, /*waits_for_replies=*/!is_required || !slow_trial_keys_.empty());
   const Result<EtagForm> form = co_await trial.run();
   const Duration duration = get_current_time() - start_time;
+  if (trial.has_missed_object()) passed_trial_count_ = 0;
   if (form) {
     roots_.set_etag_form(*form);
     ++passed_trial_count_;
@@ -205,13 +227,12 @@ Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   } else if (Error error = form.error(); error.code != ErrorCode::kUnsupported) {
     if (!is_required && error.code != ErrorCode::kStoreFull) error.code = ErrorCode::kUnavailable;
     errors_.report_error("checking the store", error);
-  } else if (trial.has_missed_object() && start_time <= first_miss_time_) {
-    // A short fault of the store can affect all concurrent trials, so only a later trial confirms the violation.
+  } else if (trial.has_missed_object() && start_time - kMinMissDuration <= first_miss_time_) {
+    if (first_miss_time_ == kNoDeadline) spdlog::warn("repeating the store check: {}", error.message);
     first_miss_time_ = std::min(first_miss_time_, get_current_time());
-    passed_trial_count_ = 0;
-    spdlog::warn("repeating the store check: {}", error.message);
   } else if (duration < min_retention_) {
-    pending_violation_ = std::move(error);
+    if (!is_violation_permanent_) pending_violation_ = std::move(error);
+    is_violation_permanent_ = is_violation_permanent_ || !trial.has_missed_object();
   } else {
     errors_.report_error("checking the store",
                          {ErrorCode::kUnavailable, fmt::format("{}, unless the object was collected within {} ms",

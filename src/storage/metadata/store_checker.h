@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/base/task_group.h"
 #include "storage/metadata/root_tracker.h"
 
 namespace fstore {
@@ -22,11 +23,14 @@ class StoreChecker {
 
   // Called once. Failed requests are reported and repeated. Unless `is_required`, none is a fatal error.
   Task<> run(bool is_required);
-  // Fails with kUnsupported, and then for good, if the store is unsafe. The message names no endpoint or key.
+  // Fails with kUnsupported if the store is unsafe. The message names no endpoint or key. A violation is permanent,
+  // except for GETs that miss their objects: the check then continues in the background, until it passes.
   Task<Status> wait_for_result();
   [[nodiscard]] const std::optional<Error>& get_violation() const { return violation_; }
 
  private:
+  Task<> run_trials(bool is_required);
+  Task<> repeat_check();
   Task<> run_trial(bool is_required, bool is_failing);
   Task<> delete_late_objects();
 
@@ -40,7 +44,9 @@ class StoreChecker {
   std::vector<std::string> slow_trial_keys_;
   std::optional<Error> pending_violation_;  // Published when the other trials have deleted their objects.
   std::optional<Error> violation_;
+  bool is_violation_permanent_ = false;
   Signal state_changed_;
+  TaskGroup tasks_;
 };
 
 }  // namespace fstore

@@ -14,7 +14,7 @@ bool StoredNodes::has_member(uint64_t member_id) const {
 }
 
 Task<Result<StoredNodes>> read_stored_nodes(ObjectStore& store) {
-  Result<StoredNodes> nodes = co_await read_object<StoredNodes>(store, {std::string(kNodesKey)});
+  Result<StoredNodes> nodes = co_await read_object_or_confirm_absence<StoredNodes>(store, {std::string(kNodesKey)});
   if (has_error_code(nodes, ErrorCode::kNotFound)) co_return StoredNodes();
   co_return nodes;
 }
@@ -26,7 +26,7 @@ Task<Result<StoredNodes>> update_stored_nodes(ObjectStore& store, absl::Function
   if (has_error_code(stored, ErrorCode::kCorrupt))
     spdlog::warn("replacing the list of nodes: {}", stored.error().message);
   const std::string backup_key(kNodesBackupKey);
-  const Result<StoredNodes> backup = co_await read_object<StoredNodes>(store, {backup_key});
+  const Result<StoredNodes> backup = co_await read_object_or_confirm_absence<StoredNodes>(store, {backup_key});
   if (!stored && !has_error_code(backup, ErrorCode::kNotFound) && !has_error_code(backup, ErrorCode::kCorrupt)) {
     FSTORE_CO_RETURN_IF_ERROR(backup);
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
@@ -17,7 +16,7 @@ constexpr int kMaxComparisonCount = 3;  // A body may be damaged in transit.
 using PendingManifests = std::vector<Future<Result<Manifest>>>;
 
 Task<Result<Manifest>> read_manifest(ObjectStore& store, std::string key, uint64_t checkpoint_id) {
-  Result<Manifest> manifest = co_await read_object<Manifest>(store, {key});
+  Result<Manifest> manifest = co_await read_object_or_confirm_absence<Manifest>(store, {key});
   if (manifest && manifest->checkpoint.id != checkpoint_id) {
     co_return make_error(ErrorCode::kCorrupt, "object '{}' holds checkpoint {}", key, manifest->checkpoint.id);
   }
@@ -55,7 +54,6 @@ Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, 
 }
 
 Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, std::vector<std::string> keys) {
-  std::map<std::string, std::vector<ObjectSummary>> listings;  // By directory.
   for (size_t start = 0; start < keys.size(); start += kMaxConcurrentProbeCount) {
     std::vector<Future<Result<StoredObject>>> probes;
     for (size_t index = start; index < std::min(keys.size(), start + kMaxConcurrentProbeCount); ++index) {
@@ -65,14 +63,9 @@ Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, st
       const Result<StoredObject> object = co_await probes[index];
       if (object) continue;
       const std::string& key = keys[start + index];
-      if (object.error().code == ErrorCode::kNotFound) co_return key;
-      const std::string directory = key.substr(0, key.rfind('/') + 1);
-      if (!listings.contains(directory)) {
-        Result<std::vector<ObjectSummary>> objects = co_await list_objects_after(store, directory, {});
-        FSTORE_CO_RETURN_IF_ERROR(objects);
-        listings[directory] = std::move(*objects);
-      }
-      if (std::ranges::count(listings[directory], key, &ObjectSummary::key) == 0) co_return key;
+      const Result<bool> is_listed = co_await is_object_listed(store, key, Priority::kControl);
+      FSTORE_CO_RETURN_IF_ERROR(is_listed);
+      if (!*is_listed) co_return key;
     }
   }
   co_return std::nullopt;

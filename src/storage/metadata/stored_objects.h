@@ -7,7 +7,7 @@
 #include "storage/format/catalog.h"
 #include "storage/format/root.h"
 #include "storage/metadata/error_reporter.h"
-#include "storage/object_store/object_store.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore {
 
@@ -36,6 +36,14 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
   }
 }
 
+// read_object() through read_or_confirm_absence().
+template <typename T>
+Task<Result<T>> read_object_or_confirm_absence(ObjectStore& store, GetRequest request) {
+  return read_or_confirm_absence<T>(store, std::move(request), [](ObjectStore& source, const GetRequest& get) {
+    return read_object<T>(source, get);
+  });
+}
+
 bool is_object_lost(const auto& result) {
   return has_error_code(result, ErrorCode::kNotFound) || has_error_code(result, ErrorCode::kCorrupt);
 }
@@ -47,7 +55,7 @@ Task<bool> is_damage_stored(ObjectStore& store, std::string key, bool (*is_intac
 // Lists the objects below `prefix` whose keys follow `key`.
 Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key);
 
-// Returns the first of `keys` that the store reports as not found. A listing decides for a key whose GET fails.
+// Returns the first of `keys` whose GET fails and that a listing omits.
 Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, std::vector<std::string> keys);
 
 // Writes an immutable object whose name, within its database, only the caller uses. An object with other bytes is

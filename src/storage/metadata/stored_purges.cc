@@ -2,21 +2,11 @@
 
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/stored_objects.h"
-#include "storage/object_store/listing.h"
 
 namespace fstore {
 
 Task<Result<PurgeDeadlines>> read_purge_deadlines(ObjectStore& store, Priority priority) {
-  const std::string key(kPurgeDeadlinesKey);
-  Result<PurgeDeadlines> purges = co_await read_object<PurgeDeadlines>(store, {key, {}, priority});
-  if (!has_error_code(purges, ErrorCode::kNotFound)) co_return purges;
-  const Result<std::optional<std::string>> listed_key =
-      co_await find_first_key(store, {.start_after = key.substr(0, key.size() - 1), .priority = priority});
-  FSTORE_CO_RETURN_IF_ERROR(listed_key);
-  if (*listed_key != key) co_return purges;
-  purges = co_await read_object<PurgeDeadlines>(store, {key, {}, priority});
-  if (!has_error_code(purges, ErrorCode::kNotFound)) co_return purges;
-  co_return make_error(ErrorCode::kUnavailable, "the store lists object '{}', but does not find it", key);
+  return read_object_or_confirm_absence<PurgeDeadlines>(store, {std::string(kPurgeDeadlinesKey), {}, priority});
 }
 
 Task<Result<PurgeDeadlines>> estimate_purge_deadlines(ObjectStore& store, const Root& root) {

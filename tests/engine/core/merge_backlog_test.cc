@@ -21,7 +21,7 @@ TEST(MergeStepTest, StepIsBuiltAgainIfItsTreesHaveBeenRelocated) {
   RootTracker roots(pages.store, errors);
   const CheckpointContext context{pages.store, errors, roots, pages.fetcher, database.follower};
   const CheckpointOptions options{.layout = {.page_bytes = 128}};
-  BackgroundReader reader(pages.fetcher);
+  BackgroundReader reader(pages.fetcher, pages.store);
   PackWriter packs(pages.store, errors, make_pack_id(3, 0), 16 * kKiB, 1'000'000);
   MergeBacklog backlog(context, options, reader, packs);
   const auto wait_for_step = [&] {
