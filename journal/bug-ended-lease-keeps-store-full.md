@@ -18,6 +18,6 @@ An export needs no such step, because it fails on a missing pack.
 **Cost.** One PUT more for `IMPORT.BEGIN`, and a PUT and a GET for a commit. A running export whose renewals a full store refuses for its whole lease fails.
 
 **Limits.** A primary of 0.3.0 ignores the markers, so they need stored format 4. In an older format, an import's packs wait until the
-log has its end. An attempted commit is handled by [a later fix](bug-import-abort-needs-space.md). If the store applies a duplicate of the open marker's PUT after the revocation, only the listing protects a commit.
+log has its end. An attempted commit is handled by [a later fix](bug-import-abort-needs-space.md). So is [a late PUT of the open marker](bug-late-open-marker-commits-revoked-import.md).
 
 **Tests.** `FullStoreLeaseTest`. The simulation checks that no record attaches a deleted pack, and that none is deleted after its commit.

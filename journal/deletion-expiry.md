@@ -55,3 +55,15 @@ A second look found no way to close the window, and the expected failure for an 
 | Let the first primary check all packs | The DELETE can arrive after the check, and at 4 TB the listing delays each start. |
 
 The restoring tool is not fstore, and the request has left the process. Only the store can refuse it, and it has no condition that tells the restored object from the deleted one.
+
+## A tombstone as the condition
+
+One protocol would be safe after any delay. The collector writes a tombstone object with a new name, copies it over the pack with `CopyObject`, and deletes the pack with `If-Match` on the tombstone's ETag.
+A rollback removes the tombstone, so a late copy has no source, and a late DELETE fails its condition on the restored pack. The requests were tried with a script:
+
+| Store | Copy without its source | DELETE with a false `If-Match` |
+| --- | --- | --- |
+| MinIO 2025-01-20 | Refused | **Deletes the restored pack** |
+| The page store | Not implemented | Not implemented |
+
+Amazon S3 and SeaweedFS were not run. The protocol was not built: it cannot work on MinIO or on a full store, and would add a billed request to each deletion.

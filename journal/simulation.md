@@ -72,6 +72,6 @@ Seeds 0 to 14,999 ran on 027d0f8e, and the rest on c5e5fef1, which differs by on
 
 | Seed | Failure | State |
 | --- | --- | --- |
-| 21057 | [A slow clock ends a lease early on a full store](bug-slow-clock-ends-lease-on-full-store.md) | Open |
+| 21057 | [A slow clock ends a lease early on a full store](bug-slow-clock-ends-lease-on-full-store.md) | Fixed |
 | 86684 | The simulator crashed, because a fault chose among the objects of an empty prefix | Fixed; the seed passes |
 | 93627 | A write timed out while one of three log nodes hung | The check was wrong: a second member's disk was smaller than the first batch, and its empty generation counted as trimmed. The members must now end at the same batch before the fault. |

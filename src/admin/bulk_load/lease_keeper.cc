@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 
 #include "runtime/base/mutex.h"
 #include "runtime/client/resp.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kMaxRenewalInterval = 1min;
 constexpr Duration kRenewalRetryDelay = 200ms;
+constexpr uint64_t kMaxNonce = (uint64_t{1} << 39) - 1;  // Of EXPORT.BEGIN.
 
 std::string encode_renewal(LeaseKind kind, LeaseId id, PackId max_held_pack) {
   std::string command;
@@ -39,10 +41,18 @@ Result<LeaseStatus> decode_lease_reply(const PrimaryReply& reply) {
 }
 
 Result<LeaseGrant> begin_lease(DatabaseClient& database, LeaseKind kind, Duration duration) {
+  const std::string duration_ms = std::to_string(to_milliseconds(duration));
   std::string command;
-  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.BEGIN" : "EXPORT.BEGIN", "LEASE",
-                                   std::to_string(to_milliseconds(duration))});
-  const Result<std::vector<PrimaryReply>> replies = database.call_primary(command, 1);
+  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.BEGIN" : "EXPORT.BEGIN", "LEASE", duration_ms});
+  // Without a nonce, a repetition leaves the first lease open. That of an import holds nothing.
+  std::string idempotent_command;
+  std::random_device random;
+  const uint64_t nonce = std::uniform_int_distribution<uint64_t>(1, kMaxNonce)(random);
+  client::append_command(idempotent_command, {"EXPORT.BEGIN", "LEASE", duration_ms, "NONCE", std::to_string(nonce)});
+  Result<std::vector<PrimaryReply>> replies =
+      database.call_primary(kind == LeaseKind::kExport ? idempotent_command : command, 1);
+  // The primary runs release 0.5.0 or an earlier one.
+  if (replies && replies->front().error.starts_with("ERR syntax error")) replies = database.call_primary(command, 1);
   FSTORE_RETURN_IF_ERROR(replies);
   const PrimaryReply& reply = replies->front();
   if (reply.integers.size() != 2) return make_error(ErrorCode::kInvalidArgument, "the primary replied {}", reply.error);

@@ -69,12 +69,13 @@ class FullStoreCollector {
  private:
   struct OpenLease {
     Lease lease;
-    uint64_t change_time_ms = 0;  // 0 if no segment has it.
+    uint64_t change_time_ms = 0;          // 0 if no segment has it.
+    std::optional<LogSlot> undated_slot;  // Of that segment, until `change_time_ms` includes the store's time of it.
   };
 
-  void record_lease(const Lease& lease, uint64_t time_ms) {
+  void record_lease(const Lease& lease, uint64_t time_ms, std::optional<LogSlot> slot = {}) {
     if (lease.state == Lease::State::kImporting || lease.state == Lease::State::kExporting) {
-      leases_[lease.id] = {lease, time_ms};
+      leases_[lease.id] = {lease, time_ms, slot};
     } else if (lease.state == Lease::State::kImported) {
       leases_.erase(lease.id);
     } else if (leases_.contains(lease.id)) {
@@ -94,7 +95,7 @@ class FullStoreCollector {
       for (const Operation& operation : record) {
         if (operation.type != OperationType::kSetLease) continue;
         record_lease(decode_valid_value<Lease>(operation.value),
-                     header.time_ms != 0 ? header.time_ms : get_wall_time_ms());
+                     header.time_ms != 0 ? header.time_ms : get_wall_time_ms(), header.slot);
       }
     }
     log_end_.next_slot = {header.slot.term, header.slot.sequence + 1};
@@ -102,7 +103,8 @@ class FullStoreCollector {
     return {};
   }
 
-  // A wrong clock can end a lease early here. Its import or export then fails without any effect.
+  // A lease counts from the later of the writer's and the store's times, up to the earlier of this node's and the
+  // store's. So one wrong clock ends none early.
   Task<Status> release_leases() {
     const Result<StoredObject> root = co_await store_.get_object({std::string(kRootKey)});
     FSTORE_CO_RETURN_IF_ERROR(root);
@@ -113,6 +115,11 @@ class FullStoreCollector {
     for (auto& [id, open] : leases_) {
       if (open.change_time_ms == 0)
         open.change_time_ms = root->modification_time_ms.value_or(now_ms) + kStoreTimeResolutionMs;
+      if (const std::optional<LogSlot> slot = std::exchange(open.undated_slot, std::nullopt)) {
+        const Result<StoredObject> segment = co_await store_.get_object({get_log_key(*slot), ByteRange{0, 1}});
+        const uint64_t stored_time_ms = segment ? segment->modification_time_ms.value_or(now_ms) : now_ms;
+        open.change_time_ms = std::max(open.change_time_ms, stored_time_ms + kStoreTimeResolutionMs);
+      }
       if (now_ms > open.change_time_ms + open.lease.duration_ms || is_lease_ending(id)) {
         ended_leases.push_back(open.lease);
       }
@@ -157,8 +164,8 @@ class FullStoreCollector {
   // A refused update may skip the root's checkpoint for the next, which then starts the readable history. Returns true
   // if that one has no manifest, or has had it for `window`.
   Task<bool> is_next_checkpoint_outside_window(Duration window) {
-    const Result<StoredObject> manifest =
-        co_await store_.get_object({get_manifest_key({root_.term, root_.checkpoint.id + 1}), ByteRange{0, 1}});
+    const Result<StoredObject> manifest = co_await get_object_or_confirm_absence(
+        store_, {get_manifest_key({root_.term, root_.checkpoint.id + 1}), ByteRange{0, 1}});
     if (!manifest) co_return has_error_code(manifest, ErrorCode::kNotFound);
     if (std::exchange(next_manifest_etag_, manifest->etag) != manifest->etag) next_manifest_time_ = get_current_time();
     co_return get_current_time() - next_manifest_time_ >= window;

@@ -9,6 +9,13 @@ using Action = LeaseRequest::Action;
 using State = Lease::State;
 
 Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table_id) {
+  if (const uint64_t nonce = lease.renewal_count >> kLeaseNonceShift; nonce != 0) {
+    for (auto [id, earlier] : leases) {
+      if (earlier.renewal_count >> kLeaseNonceShift != nonce) continue;
+      ++earlier.renewal_count;
+      return earlier;
+    }
+  }
   const TableId block_index = (next_table_id + kImportTableCount - 1) / kImportTableCount;
   size_t lease_count = leases.size();
   // A committed import keeps its lease only as a record, which must not prevent a backup.

@@ -6,11 +6,14 @@
 namespace fstore {
 
 inline constexpr size_t kMaxLeaseCount = 16384;
+// The nonce of an export is in the high bits of its renewal count, so every later primary knows it.
+inline constexpr int kLeaseNonceShift = 24;
+inline constexpr uint64_t kMaxLeaseNonce = UINT64_MAX >> (kLeaseNonceShift + 1);
 
 // A client's change to a lease.
 struct LeaseRequest {
   enum class Action : uint8_t {
-    kBegin,
+    kBegin,  // With the nonce of an open export, it renews that one instead.
     kRenew,
     kCommit,
     kEnd,
@@ -18,8 +21,8 @@ struct LeaseRequest {
   };
 
   Action action = Action::kBegin;
-  // The state to begin in, or else the required one. kBegin also uses the duration, kRenew the pack limit, and kExpire
-  // requires all fields.
+  // The state to begin in, or else the required one. kBegin also uses the duration and the nonce, kRenew the pack
+  // limit, and kExpire requires all fields.
   Lease lease;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.action, self.lease); }

@@ -71,14 +71,14 @@ void HttpClient::release_connection(Connection connection) {
 }
 
 HttpTransfer::HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
-                           Signal& finished)
+                           Signal& finished, bool may_repeat)
     : head_(format_head(head, body)), body_(std::move(body)), exchange_{.max_response_size = max_response_size} {
   if (const auto header = std::ranges::find_if(head.headers, has_line_break); header != head.headers.end()) {
     exchange_.response = make_error(ErrorCode::kInvalidArgument, "the header {} contains a line break", header->first);
     finished.notify_all();
     return;
   }
-  task_.spawn(run_transfer(client, finished));
+  task_.spawn(run_transfer(client, finished, may_repeat));
 }
 
 Result<HttpResponse> HttpTransfer::take_response() {
@@ -86,8 +86,8 @@ Result<HttpResponse> HttpTransfer::take_response() {
   return std::move(*exchange_.response);
 }
 
-Task<> HttpTransfer::run_transfer(HttpClient& client, Signal& finished) {
-  if (HttpClient::Connection connection = client.take_idle_connection()) {
+Task<> HttpTransfer::run_transfer(HttpClient& client, Signal& finished, bool may_repeat) {
+  if (HttpClient::Connection connection = may_repeat ? client.take_idle_connection() : nullptr) {
     co_await run_exchange(client, std::move(connection));
   }
   // The server can close an idle connection while a request is in transit.

@@ -54,9 +54,9 @@ class HttpClient {
 class HttpTransfer {
  public:
   // Notifies `finished` when the transfer ends, which may be at once. `head` has the host header. `body` may be null. A
-  // response body over `max_response_size` fails the transfer.
+  // response body over `max_response_size` fails the transfer. Without `may_repeat`, it uses a new connection.
   HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
-               Signal& finished);
+               Signal& finished, bool may_repeat = true);
 
   [[nodiscard]] bool is_finished() const { return task_.get_task_count() == 0; }
   // Body bytes sent and received so far.
@@ -70,7 +70,7 @@ class HttpTransfer {
   Result<HttpResponse> take_response();
 
  private:
-  Task<> run_transfer(HttpClient& client, Signal& finished);
+  Task<> run_transfer(HttpClient& client, Signal& finished, bool may_repeat);
   Task<> run_exchange(HttpClient& client, HttpClient::Connection connection);
 
   std::string head_;

@@ -30,8 +30,18 @@ Transaction make_lease_change(Action action, const Lease& lease) {
 
 Result<Transaction> parse_begin(const Command& command, Arguments options, Lease lease) {
   lease.duration_ms = kDefaultLeaseMs;
+  // An import must not be begun twice under one id: see storage/metadata/import_markers.h.
+  const bool is_export = lease.state == State::kExporting;
+  if (is_export && options.size() >= 2 && is_keyword(options[options.size() - 2], "NONCE")) {
+    const Result<uint64_t> nonce = parse_bounded_integer("NONCE", options.back(), kMaxLeaseNonce);
+    FSTORE_RETURN_IF_ERROR(nonce);
+    lease.renewal_count = *nonce << kLeaseNonceShift;
+    options = options.first(options.size() - 2);
+  }
   if (!options.empty()) {
-    if (options.size() != 2 || !is_keyword(options[0], "LEASE")) return make_syntax_error(command, "[LEASE ms]");
+    if (options.size() != 2 || !is_keyword(options[0], "LEASE")) {
+      return make_syntax_error(command, is_export ? "[LEASE ms] [NONCE n]" : "[LEASE ms]");
+    }
     const Result<uint64_t> duration_ms = parse_bounded_integer("LEASE", options[1], kMaxLeaseMs);
     FSTORE_RETURN_IF_ERROR(duration_ms);
     lease.duration_ms = *duration_ms;

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "storage/format/object_keys.h"
+#include "storage/object_store/confirmed_read.h"
 #include "storage/object_store/listing.h"
 
 namespace fstore {
@@ -18,9 +19,11 @@ std::string get_commit_marker_key(LeaseId import, Term term) {
   return fmt::format("{}{:016}.commit", get_marker_directory(import), term);
 }
 
-Task<Status> write_marker(ObjectStore& store, std::string key) {
-  FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object(
-      {.key = std::move(key), .body = share_bytes("fstore import\n"), .priority = Priority::kControl}));
+Task<Status> write_marker(ObjectStore& store, std::string key, bool is_sent_once = false) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({.key = std::move(key),
+                                                       .body = share_bytes("fstore import\n"),
+                                                       .priority = Priority::kControl,
+                                                       .is_sent_once = is_sent_once}));
   co_return Status();
 }
 
@@ -61,12 +64,13 @@ std::optional<LeaseId> parse_import_marker_key(std::string_view key) {
 }
 
 Task<Status> write_open_marker(ObjectStore& store, LeaseId import) {
-  return write_marker(store, get_open_marker_key(import));
+  return write_marker(store, get_open_marker_key(import), /*is_sent_once=*/true);
 }
 
 Task<Status> prevent_revocation(ObjectStore& store, LeaseId import, Term term) {
   FSTORE_CO_RETURN_IF_ERROR(co_await write_marker(store, get_commit_marker_key(import, term)));
-  FSTORE_CO_RETURN_IF_ERROR(co_await store.get_object({get_open_marker_key(import), {}, Priority::kControl}));
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await get_object_or_confirm_absence(store, {get_open_marker_key(import), {}, Priority::kControl}));
   co_return Status();
 }
 
@@ -75,7 +79,7 @@ Task<Result<bool>> has_commit_marker(ObjectStore& store, LeaseId import) {
 }
 
 Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term) {
-  // A pack proves that the open marker has been written, and so will not appear after its deletion.
+  // A pack proves that the only PUT of the open marker has succeeded, so it will not appear after its deletion.
   const auto pack_key = co_await find_first_key(store, {get_pack_key_prefix(get_first_import_pack(import))});
   FSTORE_CO_RETURN_IF_ERROR(pack_key);
   if (!*pack_key) co_return false;

@@ -1,7 +1,8 @@
 // Decides between the commit of an import and the deletion of its packs, on a store that refuses every PUT and so
 // cannot log the end of the lease.
 //
-// The primary writes an open marker once, before it tells the importer the id. A commit writes a commit marker and then
+// The primary writes an open marker with a single request, and tells the importer the id only if that succeeds: an
+// attempt that has failed may still be applied after a revocation. A commit writes a commit marker and then
 // requires the open marker. A revocation deletes the open marker and then requires the commit marker to be absent.
 // At most one of the two succeeds, in whichever processes they run and however long those are paused.
 //

@@ -45,6 +45,8 @@ struct PutRequest {
   Priority priority = Priority::kBackground;
   // A stalled attempt is not repeated, so that the put does not fail its own condition.
   bool waits_for_reply = false;
+  // It is never repeated, so after a success no other attempt can be applied late.
+  bool is_sent_once = false;
 };
 
 struct ListRequest {

@@ -142,7 +142,7 @@ Task<> RequestRunner::run_call(Call& call) {
     const bool is_refused = code == ErrorCode::kPermissionDenied || code == ErrorCode::kInvalidArgument;
     const bool is_transient = code == ErrorCode::kUnavailable || awaits_credentials ||
                               (is_refused && options_.retries_refusals && attempt_count < kMaxRefusalCount);
-    if (!is_transient || attempt_count == kMaxAttemptCount ||
+    if (!is_transient || request.is_sent_once || attempt_count == kMaxAttemptCount ||
         loop_.get_time() + delay >= std::min(call.deadline, call.max_deadline)) {
       if (is_bucket_missing && !*options_.has_seen_bucket) {
         co_return fail_call(call, ErrorCode::kInvalidArgument, cause + "; create the bucket first");
@@ -314,7 +314,8 @@ std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& req
   } else {
     ++(request.head.query.contains("prefix") ? listing_count_ : get_count_);
   }
-  return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
+  return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished,
+                                        !request.is_sent_once);
 }
 
 // Uploads that share a slow link show no progress while buffers drain, time out together, and restart from their first

@@ -28,6 +28,7 @@ struct S3Request {
   size_t max_response_size = 0;
   bool is_hedgeable = false;
   bool waits_for_reply = false;  // See PutRequest.
+  bool is_sent_once = false;     // See PutRequest.
   // A correct store may send nothing for many seconds, as MinIO does while it reads the whole directory of a listing.
   // A stalled transfer then continues beside its repetition, and the request timeout is longer.
   bool may_reply_slowly = false;

@@ -124,7 +124,8 @@ class S3Client final : public ObjectStore {
     }
     S3Request put = make_request("PUT", get_full_key(request.key));
     put.body = std::move(request.body);
-    put.waits_for_reply = request.waits_for_reply;
+    put.waits_for_reply = request.waits_for_reply || request.is_sent_once;
+    put.is_sent_once = request.is_sent_once;
     put.head.headers["content-type"] = "application/octet-stream";
     put.head.headers.insert(url_.put_headers.begin(), url_.put_headers.end());
     if (request.if_absent) put.head.headers["if-none-match"] = "*";
