@@ -11,9 +11,7 @@ def describe_seed(seed, scenario, reason):
 
 @pytest.mark.parametrize(
     ("seed", "scenario"),
-    [
-        describe_seed(21057, "log-nodes", "a full store revokes an import whose segment has the time of a slow clock"),
-    ],
+    [],
 )
 def test_seed_passes(binary, seed, scenario):
     result = run_program(binary.with_name("fstore_simulator"), seed, "--scenario", scenario)

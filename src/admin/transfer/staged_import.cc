@@ -24,8 +24,10 @@ constexpr size_t kMaxConcurrentDeletionCount = 64;
 std::string get_contents_key(LeaseId import) { return get_pack_key(get_contents_pack(import)); }
 
 Result<FinishedImport> read_staged_import(DatabaseClient& database, LeaseId id) {
-  Result<ImportContents> contents = database.retry_request(
-      [&] { return database.run_task(read_object<ImportContents>(database.get_store(), {get_contents_key(id)})); });
+  Result<ImportContents> contents = database.retry_request([&] {
+    return database.run_task(
+        read_object_or_confirm_absence<ImportContents>(database.get_store(), {get_contents_key(id)}));
+  });
   if (!has_error_code(contents, ErrorCode::kNotFound)) {
     return contents.map([&](ImportContents& value) { return FinishedImport{id, std::move(value)}; });
   }
@@ -63,7 +65,7 @@ Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
   if (is_revoked == false) is_revoked = co_await try_revoke_import(store, id, 0);
   if (is_revoked != true) co_return is_revoked;
   // An import also lacks its markers in an older stored format, and after a commit.
-  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  const Result<Root> root = co_await read_object_or_confirm_absence<Root>(store, {std::string(kRootKey)});
   FSTORE_CO_RETURN_IF_ERROR(root);
   Result<Catalog> catalog = co_await read_catalog(store, *root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
@@ -93,7 +95,7 @@ Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
 
 // The primary forgets a commit after one lease duration, but the tables keep the ids that the import gave them.
 Task<Result<bool>> has_imported_tables(ObjectStore& store, LeaseId id) {
-  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  const Result<Root> root = co_await read_object_or_confirm_absence<Root>(store, {std::string(kRootKey)});
   FSTORE_CO_RETURN_IF_ERROR(root);
   const Result<Catalog> catalog = co_await read_catalog(store, *root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
