@@ -156,8 +156,7 @@ Future<Status> FileLogDisk::zero_blocks(Extent extent) {
   background_loop_.post([this, promise, extent]() mutable {
     // Extending the file would hide a truncation.
     const Status status = compare_file_with_path().and_then([&] { return write_and_sync(file_, extent, ""); });
-    if (status) min_file_bytes_ = std::max(min_file_bytes_, extent.get_end());
-    promise.set_value(status);
+    promise.set_value(status.and_then([&] { return compare_file_with_path(); }));
   });
   return promise.get_future();
 }
@@ -168,7 +167,7 @@ Future<Status> FileLogDisk::check_file() {
   return promise.get_future();
 }
 
-Status FileLogDisk::compare_file_with_path() const {
+Status FileLogDisk::compare_file_with_path() {
   struct stat opened{};
   struct stat named{};
   if (fstat(file_.get(), &opened) != 0) return make_file_error("inspect", path_);
@@ -181,6 +180,7 @@ Status FileLogDisk::compare_file_with_path() const {
   }
   if (std::cmp_less(opened.st_size, min_file_bytes_))
     return make_error(ErrorCode::kCorrupt, "{} has been truncated", path_);
+  min_file_bytes_ = opened.st_size;
   return {};
 }
 

@@ -37,14 +37,14 @@ class FileLogDisk final : public LogDisk {
   // Writes `bytes`, and zeros up to the end of `extent`.
   [[nodiscard]] Status write_and_sync(const FileDescriptor& file, Extent extent, std::string_view bytes) const;
   [[nodiscard]] Result<std::string> read_extent(Extent extent) const;
-  [[nodiscard]] Status compare_file_with_path() const;
+  [[nodiscard]] Status compare_file_with_path();
 
   const FileDescriptor file_;
   // The kernel reports a failed write-back once per open file, so the two threads must not share one.
   const FileDescriptor frame_file_;
   const std::string path_;
   const uint64_t initial_bytes_;
-  uint64_t min_file_bytes_ = initial_bytes_;  // Used on `background_loop_`.
+  uint64_t min_file_bytes_ = initial_bytes_;  // The last observed size. Used on `background_loop_`.
   EventLoop frame_loop_;
   EventLoop background_loop_;
   std::unique_ptr<AsynchronousWriter> asynchronous_writer_;  // May be null.
