@@ -103,7 +103,7 @@ class TailUploader {
   std::function<void()> on_progress_;
   SegmentUploader uploader_;
   LogSlot end_slot_;
-  Position end_position_;
+  Position end_position_;                 // At first the applied one, which may be ahead of the store.
   std::optional<JoinedSegment> segment_;  // Of the slot before `end_slot_`.
   std::deque<Upload> uploads_;
   size_t upload_bytes_ = 0;
@@ -146,9 +146,10 @@ Task<Result<LogEnd>> GenerationRecovery::store_tail(LogEnd end) {
 }
 
 // A candidate stores a segment that ends within its slot only with proof that no later batch is committed.
+// The batches precede the stored end if a deposed primary has made the root name its generation.
 bool GenerationRecovery::has_earlier_candidate_ended_tail(const Segment& first_batch, const LogEnd& end) const {
   const bool has_ended = first_batch.header.slot.sequence == end.free_slot.sequence &&
-                         first_batch.header.get_gap_start() > end.position &&
+                         first_batch.header.get_gap_start() != end.position &&
                          replica_.engine.get_snapshot()->point.next_slot.term > end.generation.term;
   if (has_ended) record_rare_branch("batches dropped after the tail of an earlier candidate");
   return has_ended;
@@ -177,6 +178,7 @@ Task<Result<std::vector<Segment>>> GenerationRecovery::read_next_batches(const L
       FSTORE_CO_RETURN_IF_ERROR(batch);
       if (batch->header.slot.sequence >= end.free_slot.sequence) batches.push_back(std::move(*batch));
     }
+    if (!batches.empty()) members_.prefetch_batches(next_index_);
     if (!batches.empty() || encoded_batches.empty()) co_return batches;
     if (!std::exchange(has_skipped_stored_batches_, true)) {
       co_await skip_stored_batches(end.free_slot.sequence, encoded_batches.size());
@@ -216,7 +218,8 @@ Task<bool> GenerationRecovery::skip_trimmed_batches(const LogEnd& end, bool is_l
       }
       if (!batches || batches->empty()) continue;
       const Result<SegmentHeader> header = decode_batch_header(batches->front());
-      if (!header || header->get_gap_start() > end.position || header->slot.sequence > end.free_slot.sequence) {
+      if (!header || header->get_gap_start() > replica_.engine.get_stored_position() ||
+          header->slot.sequence > end.free_slot.sequence) {
         unstored_index_ = state.first_index;
         continue;
       }

@@ -47,6 +47,11 @@ Task<Result<std::vector<std::string>>> TailRecovery::read_batches(BatchIndex ind
   co_return std::vector<std::string>();
 }
 
+void TailRecovery::prefetch_batches(BatchIndex index) {
+  if (std::exchange(index_, index) != index) batches_.clear();
+  if (batches_.empty() && !is_tail_complete(index)) start_read_if_due();
+}
+
 Task<Result<std::vector<std::string>>> TailRecovery::read_tail(BatchIndex first_index, Duration timeout) {
   for (std::vector<std::string> tail;;) {
     Result<std::vector<std::string>> batches = co_await read_batches(first_index + tail.size(), timeout);

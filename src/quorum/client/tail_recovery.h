@@ -22,6 +22,8 @@ class TailRecovery {
   // After `timeout` without progress, it fails and names the members that it waits for. Its reads then go on, for the
   // next call.
   Task<Result<std::vector<std::string>>> read_batches(BatchIndex index, Duration timeout);
+  // Starts the read for the next call of read_batches().
+  void prefetch_batches(BatchIndex index);
   // Repeats read_batches() up to the end of the tail. The result includes every batch that is or will be committed.
   Task<Result<std::vector<std::string>>> read_tail(BatchIndex first_index, Duration timeout);
 

@@ -81,6 +81,28 @@ TEST_F(GenerationRecoveryTest, WaitsForAReadOfAnyDuration) {
   expect_all_rows(1);
 }
 
+// The candidate has applied all rows, so its own position does not show what the store lacks.
+TEST_F(GenerationRecoveryTest, DamagedBatchIsNotTakenForATrimmedOne) {
+  run_for(1s);
+  put_row("first", "value");  // After an idle period, it is stored at once. The next rows share a slot.
+  run_for(50ms);
+  inject_fault(0, StoreOperation::kPut, "log/", StoreFault::kFailRequest);
+  put_row("second", "damaged value");
+  write_rows(2);
+  get_node(2).crash();
+  run_for(10ms);
+  get_node(0).crash();
+  for (SimulatedLogNode& node : get_cluster().get_log_nodes()) {
+    node.lose_power();
+    std::string bytes = node.disk.bytes;
+    std::fill(bytes.begin() + quorum::kBlockBytes, bytes.begin() + bytes.find("damaged value") + 1, 'X');
+    node.replace_disk(std::move(bytes));
+  }
+  run_for(10s);
+  EXPECT_EQ(get_branch_count("members have trimmed beyond the root"), 0);
+  EXPECT_FALSE(get_node(1).get_node().get_status().is_primary);
+}
+
 TEST_F(GenerationRecoveryTest, DrainFailsIfTheStoreAcceptsNoUpload) {
   get_node(1).crash();
   get_node(2).crash();
