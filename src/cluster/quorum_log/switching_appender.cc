@@ -30,9 +30,9 @@ constexpr Duration kUrgentDescribeTimeout = 100ms;
 constexpr Duration kUrgentCreateTimeout = 300ms;
 constexpr Duration kDescribeTimeout = 300ms;
 constexpr Duration kCreateTimeout = 2s;
-// Log nodes that fail repeatedly pause the writes less and less often.
+// Log nodes that fail repeatedly pause the writes less and less often. The jitter raises the maximum to a minute.
 constexpr Duration kMinOpeningDelay = 1s;
-constexpr Duration kMaxOpeningDelay = 60s;
+constexpr Duration kMaxOpeningDelay = 40s;
 constexpr Duration kStoreTimeout = 1s;
 // Writes go on while the store lacks them, so a primary is not compared with other nodes before this time.
 constexpr Duration kArchiveStallDelay = 10s;
@@ -232,7 +232,7 @@ Task<> SwitchingAppender::run_switches() {
       opening_time_ = now;
       review_time = now;
     }
-    if (!is_switch_urgent() && now < std::max(review_time, opening_time_)) continue;
+    if (!is_switch_urgent() && now < review_time) continue;
     review_time = now + kReviewInterval;
     co_await try_switch();
   }
@@ -240,21 +240,24 @@ Task<> SwitchingAppender::run_switches() {
 
 Task<> SwitchingAppender::try_switch() {
   const bool is_urgent = is_switch_urgent();
-  const std::vector<std::string> working_addresses = list_working_members(kMemberTimeout);
+  const std::vector<std::string> working_addresses = list_working_members(is_urgent ? kQuorumTimeout : kMemberTimeout);
   if (!is_urgent && working_addresses.size() == quorum::kMemberCount) co_return;
   for (const std::string& address : generation_.members) {
     if (generation_appender_ && std::ranges::count(working_addresses, address) == 0) selector_.record_failure(address);
   }
   std::vector<quorum::MemberProcess> processes;
-  if (get_current_time() >= opening_time_) {
-    processes = co_await selector_.choose_processes(list_configured_addresses(), working_addresses,
+  // Dropping or replacing a member pauses nothing, and a takeover may depend on it.
+  const bool is_delayed = get_current_time() < opening_time_;
+  if (!is_delayed || generation_appender_) {
+    processes = co_await selector_.choose_processes(list_configured_addresses(), working_addresses, is_delayed,
                                                     is_urgent ? kUrgentDescribeTimeout : kDescribeTimeout);
   }
   if (!is_switch_useful(processes.size())) co_return;
   // A switch cannot be undone, and may pause the writes until the store has answered.
   if (!pause_time_ && !co_await is_store_working()) co_return;
 
-  if (!processes.empty()) opening_time_ = get_current_time() + opening_backoff_.take_delay(get_current_time());
+  if (!processes.empty() && !is_delayed)
+    opening_time_ = get_current_time() + opening_backoff_.take_delay(get_current_time());
   const uint64_t database_id = replica_.roots.get_newest_root()->get_public_id(replica_.store.get_location());
   quorum::GenerationMembers members = co_await selector_.create_generation(
       {database_id, next_slot_.term, ++attempt_nonce_}, processes, is_urgent ? kUrgentCreateTimeout : kCreateTimeout);

@@ -101,7 +101,7 @@ class SwitchingAppender final : public LogAppender {
   uint64_t attempt_nonce_;  // Of the generation that is being created.
   uint64_t switch_count_ = 0;
   Backoff opening_backoff_;
-  TimePoint opening_time_ = kDistantPast;  // No generation is opened before it.
+  TimePoint opening_time_ = kDistantPast;  // Before it, writes stay in the store, and off failed processes.
   Signal changed_;
   Signal switched_;
   TaskGroup backup_;

@@ -16,7 +16,9 @@ constexpr uint64_t kMaxLagBytes = kMaxBatchBytes;
 constexpr uint64_t kBatchOverheadBytes = 128;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kConnectTimeout = 2s;
-// Probes queue behind batches, so it allows for the largest batch on a link of 10 MB/s.
+// A member acknowledges only whole batches, so it gets time for each at this rate of 10 MB/s.
+constexpr Duration kTransferTimePerByte = 100ns;
+// Probes queue behind batches, so it allows for the largest batch at that rate.
 constexpr Duration kIdleTimeout = 15s;
 
 }  // namespace
@@ -53,6 +55,13 @@ void GenerationWriter::send_batches(Member& member) {
     member.channel->send_message(
         encode_message(Append{member.id, member.sent_count, *batch}, batch->size() + kBatchOverheadBytes));
   }
+  update_transfer_time(member);
+}
+
+void GenerationWriter::update_transfer_time(Member& member) const {
+  const bool is_receiving = member.channel && !member.has_left && member.synced_count < member.sent_count;
+  const size_t byte_count = is_receiving ? kept_batches_[member.synced_count - first_kept_index_].bytes->size() : 0;
+  member.transfer_time = kTransferTimePerByte * static_cast<int64_t>(byte_count);
 }
 
 Task<> GenerationWriter::run_member(Member& member) {
@@ -64,6 +73,7 @@ Task<> GenerationWriter::run_member(Member& member) {
       backoff.reset();
       status = co_await receive_acknowledgments(member);
       member.channel.reset();
+      update_transfer_time(member);
     }
     if (!status && !member.has_left) member.last_error = status.error().message;
   }

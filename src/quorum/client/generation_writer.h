@@ -15,10 +15,12 @@ struct MemberProgress {
   bool is_sealed = false;  // By a candidate, and not by a restart.
   // When it last had all batches, or acknowledged one. That is recent while it works, even without writes.
   TimePoint progress_time;
+  // What the transfer and the sync of its next batch may take besides a timeout. It is 0 without a connection.
+  Duration transfer_time{};
   std::string last_error;
 
   [[nodiscard]] bool is_working(Duration timeout) const {
-    return !has_left && get_current_time() - progress_time < timeout;
+    return !has_left && get_current_time() - progress_time < timeout + transfer_time;
   }
 };
 
@@ -58,6 +60,7 @@ class GenerationWriter {
 
   [[nodiscard]] uint64_t get_stream_offset(BatchIndex index) const;
   void send_batches(Member& member);
+  void update_transfer_time(Member& member) const;
   Task<> run_member(Member& member);
   Task<Status> receive_acknowledgments(Member& member);
   Task<> send_probes();
