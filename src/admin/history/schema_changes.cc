@@ -5,6 +5,7 @@
 
 #include "admin/bulk_load/progress_log.h"
 #include "storage/metadata/first_segment.h"
+#include "storage/metadata/history_intervals.h"
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -47,6 +48,7 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
   root = database.run_task(omit_released_history(database.get_store(), *root));
   FSTORE_RETURN_IF_ERROR(find_kept_checkpoint(*root, {.time_ms = query.until_ms.value_or(UINT64_MAX)}));
   ProgressLog progress("searching the log", 0);
+  const std::vector<HistoryInterval> intervals = list_history_intervals(*root);
   std::optional<LogPoint> end;
   std::optional<TableNameList> end_tables;
   for (const KeptCheckpoint& kept : std::views::reverse(root->history.checkpoints)) {
@@ -74,7 +76,11 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
       FSTORE_RETURN_IF_ERROR(position);
       std::ranges::for_each(std::views::reverse(changes), visit);
     }
-    if (kept.time_ms < query.since_ms) break;
+    const auto may_reach_since = [&](const HistoryInterval& interval) {
+      return interval.start.position < start.position &&
+             std::max(interval.end_time_ms, interval.max_time_ms) >= query.since_ms;
+    };
+    if (std::ranges::none_of(intervals, may_reach_since)) break;
     end = start;
     end_tables = std::move(tables);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/metadata/history_intervals.h"
 #include "storage/metadata/history_policy.h"
 
 namespace fstore {
@@ -16,24 +17,66 @@ tl::unexpected<Error> make_ambiguity_error(uint64_t time_ms, Position first_posi
                     format_wall_time(time_ms), first_position, second_position);
 }
 
-// Fails if a clock went back behind `stop`, the segment before `cursor`, which may then precede `time_ms`. The kept
-// checkpoints show the errors that exceed their interval, so the log is read only that far. Damage after the target
-// must not prevent its recovery, so an unreadable segment ends the search.
+// The times of the batches that a segment joins, in the order of their records.
+std::vector<uint64_t> list_batch_times(const SegmentHeader& header) {
+  std::vector<uint64_t> times_ms;
+  times_ms.reserve(header.earlier_times.size() + 1);
+  for (const RecordTime& batch : header.earlier_times) times_ms.push_back(batch.time_ms);
+  times_ms.push_back(header.time_ms);
+  return times_ms;
+}
+
+bool has_batch_after(const SegmentHeader& header, uint64_t time_ms) {
+  return std::ranges::max(list_batch_times(header)) > time_ms;
+}
+
+// Fails if a clock went back behind the first batch after `time_ms` in `stop`, the segment before `cursor`. That batch
+// may then precede `time_ms`. The kept checkpoints show the errors that exceed their interval, so the log is read only
+// that far. Damage after the target must not prevent its recovery, so an unreadable segment ends the search.
 Task<Status> check_time_is_unique(LogCursor& cursor, const Root& root, SegmentHeader stop, uint64_t time_ms) {
   const KeptCheckpoint* oldest = root.history.find_oldest_readable();
   const uint64_t min_time_ms = oldest != nullptr ? oldest->time_ms : 0;  // An earlier time is certainly wrong.
-  for (Position position = stop.previous_position;;) {
-    const Result<std::optional<Segment>> next = co_await cursor.read_next(position);
-    if (!next || !*next) co_return Status();
-    const Segment& segment = **next;
-    if (!segment.bytes) continue;
-    const SegmentHeader& header = segment.header;
-    if (header.time_ms > stop.time_ms + to_milliseconds(kKeptCheckpointInterval)) co_return Status();
-    if (header.time_ms < stop.time_ms && header.time_ms >= min_time_ms) {
-      co_return make_ambiguity_error(time_ms, stop.get_gap_start(), header.get_gap_start());
+  uint64_t stop_time_ms = 0;
+  Position position = stop.previous_position;
+  for (SegmentHeader header = stop;;) {
+    for (const uint64_t batch_time_ms : list_batch_times(header)) {
+      if (stop_time_ms == 0) {
+        if (batch_time_ms > time_ms) stop_time_ms = batch_time_ms;
+      } else if (batch_time_ms > stop_time_ms + to_milliseconds(kKeptCheckpointInterval)) {
+        co_return Status();
+      } else if (batch_time_ms < stop_time_ms && batch_time_ms >= min_time_ms) {
+        co_return make_ambiguity_error(time_ms, stop.get_gap_start(), header.get_gap_start());
+      }
     }
-    position = header.previous_position + segment.records.size();
+    Result<std::optional<Segment>> next = co_await cursor.read_next(position);
+    while (next && *next && !(*next)->bytes) next = co_await cursor.read_next(position);
+    if (!next || !*next) co_return Status();
+    header = (*next)->header;
+    position = (*next)->get_end_position();
   }
+}
+
+// Fails if a kept checkpoint at `start` is dated at most `time_ms`, although it includes a batch that is dated later.
+// It reads only the intervals that can have one. As above, an unreadable segment ends the search of its interval.
+Task<Status> check_start_precedes_time(ObjectStore& store, const Root& root, Position start, uint64_t time_ms,
+                                       RetryLimit retry_limit) {
+  std::vector<HistoryInterval> intervals = list_history_intervals(root);
+  std::erase_if(intervals, [&](const HistoryInterval& interval) { return interval.start.position >= start; });
+  // A search of the history also replays the parts of the log that begin after the time.
+  if (std::ranges::any_of(intervals, [&](const HistoryInterval& interval) { return interval.end_time_ms > time_ms; }))
+    co_return Status();
+  for (const HistoryInterval& interval : intervals) {
+    if (interval.max_time_ms <= time_ms) continue;
+    LogCursor cursor(store, root, interval.start.next_slot, retry_limit);
+    for (Position position = interval.start.position; position < std::min(interval.end_position, start);) {
+      const Result<std::optional<Segment>> next = co_await cursor.read_segment(position);
+      if (!next || !*next) break;
+      const Segment& segment = **next;
+      if (has_batch_after(segment.header, time_ms)) co_return make_ambiguity_error(time_ms, position, start);
+      position = segment.get_end_position();
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -53,7 +96,7 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
   for (const KeptCheckpoint& kept : root.history.checkpoints) {
     if (kept.is_retired() || !kept.precedes_lease(lease)) continue;
     if (target.position ? kept.checkpoint.point.position > *target.position : kept.time_ms > target.time_ms) break;
-    newest = &kept;
+    if (target.position || kept.time_ms >= oldest->time_ms) newest = &kept;  // An earlier time is certainly wrong.
   }
   // Replay would stop at the first segment of a primary whose clock was ahead.
   for (const KeptCheckpoint& kept : root.history.checkpoints) {
@@ -72,6 +115,10 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
 
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
                                   SegmentVisitor visit, RetryLimit retry_limit) {
+  if (target.time_ms) {
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await check_start_precedes_time(store, root, start.position, *target.time_ms, retry_limit));
+  }
   LogCursor cursor(store, root, start.next_slot, retry_limit);
   Position position = start.position;
   while (position != target.position) {
@@ -84,7 +131,7 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
                            *target.position, position);
     }
     const SegmentHeader& header = segment->header;
-    const bool is_last = target.time_ms && header.time_ms > *target.time_ms;
+    const bool is_last = target.time_ms && has_batch_after(header, *target.time_ms);
     if (is_last) {
       // A search of the history replays many parts of the log, most of which begin long after the time.
       const auto is_late_start = [&](const KeptCheckpoint& kept) {
