@@ -168,6 +168,11 @@ class DatabaseRewriter {
         FSTORE_CO_RETURN_IF_ERROR(co_await retry([&] { return remove_finished_items(step, pending); }));
       const TimePoint now = get_current_time();
       if (pending.empty() || pending.size() < pending_count) progress_time = now;
+      if (now - progress_time > options_.timeout && step == PurgeStep::kMerge) {
+        const Result<bool> has_progressed = co_await retry([&] { return update_bases(pending); });
+        FSTORE_CO_RETURN_IF_ERROR(has_progressed);
+        if (*has_progressed) progress_time = get_current_time();
+      }
       if (now - progress_time > options_.timeout) {
         const uint64_t id = pending.front().id;
         co_return make_error(ErrorCode::kUnavailable,
@@ -182,6 +187,22 @@ class DatabaseRewriter {
       if (!waiting.empty() || !pending.empty()) co_await sleep_for(options_.poll_interval);
     }
     co_return Status();
+  }
+
+  // Returns true if the base of one of the `pending` tables differs from that in `catalog_`, which it replaces.
+  Task<Result<bool>> update_bases(std::span<const WorkItem> pending) {
+    const Result<Root> root = co_await inspect::read_root(store_);
+    FSTORE_CO_RETURN_IF_ERROR(root);
+    const Result<Catalog> catalog = allow_retry_if_collected(co_await read_catalog(store_, *root));
+    FSTORE_CO_RETURN_IF_ERROR(catalog);
+    bool has_changed = false;
+    for (const WorkItem& item : pending) {
+      const auto table = catalog->tables.find(item.id);
+      if (table == catalog->tables.end()) continue;
+      const Tree& base = table->second.descriptor.base;
+      has_changed |= std::exchange(catalog_.tables.at(item.id).descriptor.base, base) != base;
+    }
+    co_return has_changed;
   }
 
   // `admission_time` is the time at which the rate allows the next item.
@@ -202,7 +223,13 @@ class DatabaseRewriter {
   Task<Status> remove_finished_items(PurgeStep step, std::vector<WorkItem>& pending) {
     PurgeRequest request{step, catalog_.checkpoint.id};
     for (const WorkItem& item : pending) request.ids.push_back(item.id);
-    const PurgeReply is_finished = co_await call_primary_(std::move(request));
+    if (step == PurgeStep::kMerge && sends_rate_) request.bytes_per_second = options_.bytes_per_second;
+    PurgeReply is_finished = co_await call_primary_(request);
+    if (request.bytes_per_second > 0 && has_error_code(is_finished, ErrorCode::kInvalidArgument)) {
+      sends_rate_ = false;
+      request.bytes_per_second = 0;
+      is_finished = co_await call_primary_(std::move(request));
+    }
     FSTORE_CO_RETURN_IF_ERROR(is_finished);
     if (is_finished->size() != pending.size()) {
       co_return make_error(ErrorCode::kCorrupt, "the reply to PURGE has {} elements, expected {}", is_finished->size(),
@@ -221,6 +248,7 @@ class DatabaseRewriter {
   Catalog catalog_;
   absl::btree_set<TableId> tables_;  // Those whose deleted and overwritten rows are erased.
   RewriteSummary summary_;
+  bool sends_rate_ = true;  // A primary of version 0.5.0 or earlier refuses it.
 };
 
 }  // namespace
@@ -235,6 +263,7 @@ std::vector<std::string> make_purge_command(const PurgeRequest& request) {
   std::vector<std::string> command{"PURGE", std::string(kPurgeStepNames[static_cast<size_t>(request.step)]),
                                    std::to_string(request.checkpoint_id)};
   for (const uint64_t id : request.ids) command.push_back(std::to_string(id));
+  if (request.bytes_per_second > 0) command.insert(command.end(), {"RATE", std::to_string(request.bytes_per_second)});
   return command;
 }
 

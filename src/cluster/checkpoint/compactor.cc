@@ -126,6 +126,7 @@ void Compactor::update_table(TableId table, const TableDescriptor& descriptor) {
 }
 
 void Compactor::remove_table(TableId table) {
+  remove_allowance(table);
   const auto entry = tables_.find(table);
   if (entry == tables_.end()) return;
   for (Compaction& compaction : entry->second) set_reserved_bytes(compaction, 0);
@@ -134,6 +135,12 @@ void Compactor::remove_table(TableId table) {
 
 void Compactor::clear_tables() {
   while (!tables_.empty()) remove_table(tables_.begin()->first);
+  allowances_.clear();
+}
+
+void Compactor::add_allowance(TableId table, uint64_t byte_count, uint64_t max_bytes) {
+  uint64_t& allowance = allowances_[table];
+  allowance = std::min(allowance + byte_count, std::max<uint64_t>(max_bytes, kMinTableWorkBytes));
 }
 
 void Compactor::resume_compactions() {
@@ -218,9 +225,17 @@ Task<> Compactor::start_steps() {
       });
       if (compaction == entry->second.end()) continue;
       const size_t step_bytes = budget_bytes / std::min(tables_.size() + kSpareStepCount, kMinStepDivisor);
-      compaction->task.spawn(
-          run_step(entry->first, *compaction,
-                   std::min({step_bytes, free_bytes, compaction->retry_step_bytes.value_or(SIZE_MAX)})));
+      size_t max_bytes = std::min({step_bytes, free_bytes, compaction->retry_step_bytes.value_or(SIZE_MAX)});
+      if (const auto allowance = allowances_.find(entry->first);
+          allowance != allowances_.end() && kind == TreeKind::kBase) {
+        if (allowance->second < kMinTableWorkBytes) {
+          compaction->state = State::kIdle;
+          continue;
+        }
+        max_bytes = std::min<uint64_t>(max_bytes, allowance->second);
+        allowance->second -= max_bytes;
+      }
+      compaction->task.spawn(run_step(entry->first, *compaction, max_bytes));
     }
   }
 }

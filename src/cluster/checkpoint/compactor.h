@@ -55,6 +55,10 @@ class Compactor {
   void update_table(TableId table, const TableDescriptor& descriptor);
   void remove_table(TableId table);
   void clear_tables();
+  // From now on, the steps of the table's merges into the base take their inputs from an allowance, and wait while
+  // that is exhausted. This adds `byte_count` to it, up to `max_bytes`.
+  void add_allowance(TableId table, uint64_t byte_count, uint64_t max_bytes);
+  void remove_allowance(TableId table) { allowances_.erase(table); }
   // Follows the updates of a checkpoint.
   void resume_compactions();
 
@@ -102,6 +106,7 @@ class Compactor {
   std::deque<TableId> run_queue_;
   std::deque<TableId> base_queue_;
   std::set<TableId> suspended_tables_;
+  std::map<TableId, uint64_t> allowances_;
   size_t reserved_bytes_ = 0;
   uint64_t input_bytes_ = 0;
   std::map<TableId, std::list<Compaction>> tables_;  // No list is empty.

@@ -38,6 +38,7 @@ MergeBacklog::~MergeBacklog() { context_.engine.get_background_times().merges.se
 void MergeBacklog::apply_manifest(const Manifest& manifest) {
   for (const auto& [id, name, table] : manifest.tables) {
     if (is_merge_forced(id)) set_forced_run_count(id, std::min(forced_run_counts_[id], table.runs.size()));
+    if (!is_merge_forced(id) || is_merge_urgent(table, options_.layout)) compactor_.remove_allowance(id);
     compactor_.update_table(id, table);
     if (get_reserved_run_count(id) > 0 || is_merge_forced(id) || is_merge_overdue(table, options_.layout) ||
         count_runs_to_compact(table.runs, options_.layout) > 0) {
@@ -130,6 +131,11 @@ void MergeBacklog::clear_tables() {
 void MergeBacklog::set_forced_run_count(TableId table, size_t run_count) {
   forced_run_counts_[table] = run_count;
   if (run_count == 0) forced_run_counts_.erase(table);
+}
+
+void MergeBacklog::cancel_forced_merge(TableId table) {
+  forced_run_counts_.erase(table);
+  compactor_.remove_table(table);
 }
 
 std::optional<RunRange> MergeBacklog::install_step(TableId table, TableDescriptor& descriptor, PackSink& sink) {

@@ -31,6 +31,11 @@ class MergeBacklog {
   // From the next apply_manifest() that has the table, its merge is urgent until its oldest `run_count` runs are in the
   // base.
   void set_forced_run_count(TableId table, size_t run_count);
+  // Paces a forced merge unless the table's own runs make it urgent. See Compactor. apply_manifest() must follow both.
+  void add_allowance(TableId table, uint64_t byte_count, uint64_t max_bytes) {
+    compactor_.add_allowance(table, byte_count, max_bytes);
+  }
+  void cancel_forced_merge(TableId table);
   [[nodiscard]] bool is_merge_forced(TableId table) const { return forced_run_counts_.contains(table); }
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }

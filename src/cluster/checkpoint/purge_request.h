@@ -26,6 +26,7 @@ struct PurgeRequest {
   PurgeStep step = PurgeStep::kMerge;
   uint64_t checkpoint_id = 0;
   std::vector<uint64_t> ids;
+  uint64_t bytes_per_second = 0;  // With kMerge, the limit for each table unless it is 0.
 
   [[nodiscard]] bool takes_ids() const { return step <= PurgeStep::kRewrite; }
 };

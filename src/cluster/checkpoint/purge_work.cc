@@ -8,6 +8,12 @@ namespace {
 // While a checkpoint is stalled, the clients of older requests have timed out.
 constexpr size_t kMaxRequestCount = 64;
 constexpr size_t kMaxAddedPackCount = 64;
+// A merge gets the first at its start, and saves up to the second, so it pauses that long after the last request.
+constexpr double kInitialAllowanceSeconds = 1;
+constexpr double kMaxAllowanceSeconds = 3;
+constexpr uint64_t kMaxBytesPerSecond = uint64_t{1} << 40;
+// Without a request for this long, a merge releases its runs.
+constexpr Duration kAbandonedMergeTimeout = 30s;
 
 }  // namespace
 
@@ -17,9 +23,24 @@ void PurgeWork::add_request(PurgeRequest request, Promise<PurgeReply> reply) {
 }
 
 bool PurgeWork::answer_requests(GarbageCollector& collector) {
-  if (requests_.empty()) return false;
+  const bool has_requests = !requests_.empty();
   for (auto& [request, reply] : std::exchange(requests_, {})) reply.set_value(answer_request(request, collector));
-  return true;
+  cancel_abandoned_merges();
+  return has_requests;
+}
+
+void PurgeWork::cancel_abandoned_merges() {
+  Manifest cancelled;
+  std::erase_if(merges_, [&, now = get_current_time()](const auto& element) {
+    const auto& [table, merge] = element;
+    if (merge.is_finished || !backlog_.is_merge_forced(table) ||
+        now - merge.reply_time.value_or(now) < kAbandonedMergeTimeout)
+      return false;
+    backlog_.cancel_forced_merge(table);
+    if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) cancelled.tables.push_back(std::move(*entry));
+    return true;
+  });
+  if (!cancelled.tables.empty()) backlog_.apply_manifest(cancelled);
 }
 
 std::vector<bool> PurgeWork::answer_request(const PurgeRequest& request, GarbageCollector& collector) {
@@ -52,6 +73,14 @@ std::vector<bool> PurgeWork::force_merges(const PurgeRequest& request) {
     if (entry && !merge.is_finished && backlog_.is_merge_forced(table)) {
       record_rare_branch("merge forced by a purge");
       unfinished.tables.push_back(std::move(*entry));
+      const TimePoint now = get_current_time();
+      const double seconds =
+          merge.reply_time ? std::chrono::duration<double>(now - *merge.reply_time).count() : kInitialAllowanceSeconds;
+      merge.reply_time = now;
+      if (const auto rate = static_cast<double>(std::min(request.bytes_per_second, kMaxBytesPerSecond)); rate > 0) {
+        backlog_.add_allowance(table, static_cast<uint64_t>(rate * std::min(seconds, kMaxAllowanceSeconds)),
+                               static_cast<uint64_t>(rate * kMaxAllowanceSeconds));
+      }
     } else {
       merges_.erase(table);
     }

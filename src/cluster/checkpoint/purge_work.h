@@ -49,10 +49,12 @@ class PurgeWork {
   struct ForcedMerge {
     uint64_t checkpoint_id = 0;  // At which it was forced.
     bool is_finished = false;
+    std::optional<TimePoint> reply_time;  // To the last request for it.
   };
 
   std::vector<bool> answer_request(const PurgeRequest& request, GarbageCollector& collector);
   std::vector<bool> force_merges(const PurgeRequest& request);
+  void cancel_abandoned_merges();
 
   const Root& root_;
   const Catalog& catalog_;

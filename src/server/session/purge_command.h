@@ -1,4 +1,4 @@
-// PURGE step checkpoint [id ...]
+// PURGE step checkpoint [id ...] [RATE bytes]
 #pragma once
 
 #include "cluster/node/node_api.h"

@@ -1,0 +1,13 @@
+# A purge ignored `--rate` inside a table
+
+**Found by** an independent tester (a model) of the operator's tools. With `--rate 1MiB`, the primary wrote 780 MiB in 31 s. A short `--timeout` failed with "no progress", and an interrupt did not stop the merge.
+
+**Cause.** The tool admitted a whole table as one item, saw progress only at its end, and the primary kept a forced merge until it had finished.
+
+**Fix.** `PURGE MERGE` takes `RATE`. Each request adds to the table's allowance, up to 3 s of the rate, and a step of the merge takes its inputs from that. So the merge pauses
+without requests, and is cancelled after 30 s. A table whose own runs make the merge urgent is not paced. At its timeout, the tool checks in the catalog whether the base has changed.
+Pacing by the tool alone was rejected, because a step has tens of MiB.
+
+**Cost.** A primary of 0.5.0 refuses `RATE`, and the tool then omits it. A cancelled merge starts again from the first key. The sweep of expired rows is still one item for each table.
+
+**Test.** `tests/integration/test_purge_rate.py`.
