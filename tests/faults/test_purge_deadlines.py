@@ -1,5 +1,6 @@
 """The stored deadline of a purge, with later writes, a longer window, a full store and a damaged object."""
 
+import json
 import re
 import time
 from datetime import datetime
@@ -17,6 +18,7 @@ pytestmark = pytest.mark.page_store
 MARKER = b"purged-customer-4711"
 WINDOW_S = 20
 FULL_STORE = {"fault": "status_507", "methods": ["PUT"]}
+FALSE_NOT_FOUND = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"], "key_contains": "purges"}
 
 
 def parse_deadline(output):
@@ -50,6 +52,54 @@ def damage_deadlines(cluster):
 
 def fill_store(cluster):
     cluster.page_store.set_faults(FULL_STORE)
+
+
+def test_clock_that_was_ahead_during_the_purge_does_not_postpone_the_erasure(cluster, tmp_path):
+    set_clock_offset = preload_clock_library(cluster, tmp_path)
+    primary = cluster.start_primary(create_history="8s", **SHORT_RETENTION)
+    client = primary.connect()
+    primary.wait_for_checkpoint(write_tables(client, {b"t": {b"1": MARKER}}))
+    set_clock_offset(86400)
+    position = client.write("ROW.DEL", "t", "1")
+    run_successfully(cluster, "purge")
+
+    def is_newest_checkpoint_kept():
+        newest = json.loads(run_successfully(cluster, "history", json=True))["checkpoints"][-1]
+        return newest["position"] >= position and newest["id"] == primary.get_info()["checkpoint_id"]
+
+    wait_until(is_newest_checkpoint_kept, "the checkpoint after the purge is kept")
+    set_clock_offset(0)
+    wait_until(lambda: is_row_erased(cluster), "the row is erased")
+
+
+def test_versions_only_is_incomplete_after_a_false_not_found(cluster):
+    start_primary_and_purge(cluster, "1h")
+    cluster.page_store.set_faults(FALSE_NOT_FOUND | {"count": 1})
+    assert "the history may hold purged rows" in run_command(cluster, "purge", versions_only=True).stdout
+
+
+def test_purge_that_a_repair_has_undone_must_be_repeated(cluster):
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    client = primary.connect()
+    write_tables(client, {b"acme:cards": {b"1": MARKER, b"2": b"other"}, b"globex:cards": {b"1": b"other"}})
+    keep_checkpoint(cluster)
+    client.write("ROW.DEL", "acme:cards", "1")
+    run_successfully(cluster, "purge", prefix="acme:")
+    primary.kill()
+    cluster.store.delete_object(max(key for key in cluster.store.list_objects("checkpoints/") if "catalog" in key))
+    for key in sorted(key for key in cluster.store.list_objects("checkpoints/") if "catalog" not in key)[-1:]:
+        cluster.store.delete_object(key)
+    assert "1 later purges" in run_successfully(cluster, "repair", apply=True)
+    primary.restart()
+    primary.wait_until_primary()
+    run_successfully(cluster, "history", keep="0")
+
+    for options in [{"versions_only": True}, {"prefix": "globex:"}]:
+        result = run_command(cluster, "purge", **options)
+        assert (result.returncode, "fstore repair has undone" in result.stdout) == (3, True), result
+    assert "no longer holds" in run_successfully(cluster, "purge", prefix="acme:")
+    assert is_row_erased(cluster)
+    run_successfully(cluster, "purge", versions_only=True)
 
 
 def test_versions_only_ignores_the_packs_of_a_later_history(cluster):
@@ -95,13 +145,20 @@ def test_wrong_node_clock_does_not_advance_the_deadline(cluster, tmp_path, injec
     set_clock_offset(600)
     cluster.start_follower(promotable=True, **SHORT_RETENTION)
     time.sleep(6)  # The takeover, and several periods of --retention.
-    run_successfully(cluster, "inspect", verify=True)
+    result = run_command(cluster, "inspect", verify=True)
+    problems = re.findall(r"^(damaged|missing): (\w+)", result.stdout, re.MULTILINE)
+    assert (result.returncode, problems) == (
+        (3, [("damaged", "purges")]) if inject_fault is damage_deadlines else (0, [])
+    )
     assert not is_row_erased(cluster)
 
 
-@pytest.mark.xfail(reason="a step of both the node's and the store's clock looks like downtime after a purge")
-def test_two_wrong_clocks_do_not_advance_the_deadline(cluster, tmp_path, monkeypatch):
-    set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE)
+UNMEASURED_DOWNTIME = pytest.mark.xfail(reason="after a reboot, a step of both clocks looks like downtime")
+
+
+@pytest.mark.parametrize("has_reboot", [False, pytest.param(True, marks=UNMEASURED_DOWNTIME)])
+def test_two_wrong_clocks_do_not_advance_the_deadline(cluster, tmp_path, monkeypatch, has_reboot):
+    set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE if has_reboot else "")
     with monkeypatch.context() as patch:
         for name, value in cluster.node_environment.items():
             patch.setenv(name, value)

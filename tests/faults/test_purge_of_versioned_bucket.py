@@ -1,5 +1,6 @@
 """A purge reports an erasure only if no version of any object has the row."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -9,13 +10,14 @@ from harness.cluster import Cluster
 from harness.request_gate import GateRequestHandler, start_request_gate
 from harness.requirements import require_program
 from harness.store import BUCKET, PREFIX, format_store_url
-from harness.transfer import SHORT_RETENTION, run_command, run_successfully
+from harness.transfer import SHORT_RETENTION, read_objects, replace_objects, run_command, run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
 MARKER = b"purged-customer-4711"
 ERASED = "the store no longer holds the purged rows"
+ROLLBACK_DELAY_S = 10  # See docs/stores.md#deletions.
 
 
 class DenyingHandler(GateRequestHandler):
@@ -142,3 +144,58 @@ def test_purge_follows_listing_pages_and_spares_the_versions_of_needed_objects(c
     assert len(list_versions(cluster, f"{PREFIX}/hot-sets/{key_namespace}00000000")) == 150
     for key in [pack_key, "packs/notes"]:
         assert list_versions(cluster, f"{PREFIX}/{key}")
+
+
+def test_purge_deletes_the_versions_of_a_discarded_history(cluster):
+    """Both histories have a term 2, and so the same names. The discarded one has the longer log."""
+    write_row(cluster)
+    primary = cluster.nodes[0]
+    assert primary.stop() == 0
+    objects = read_objects(cluster)
+    primary.restart()
+    primary.wait_until_primary()
+    client = primary.connect()
+    for index in range(40):
+        position = client.write("ROW.PUT", "t", "1", MARKER, "2", index)
+        if index % 10 == 9:
+            primary.wait_for_checkpoint(position)
+    assert primary.stop() == 0
+    time.sleep(ROLLBACK_DELAY_S)
+    replace_objects(cluster, objects)
+
+    primary.restart()
+    primary.wait_until_primary()
+    delete_row(primary.connect())
+    assert ERASED in run_successfully(cluster, "purge")
+    assert search_versions(cluster) == []
+    run_successfully(cluster, "inspect", verify=True)
+
+
+def test_purge_spares_the_versions_of_a_damaged_pack_and_of_a_lost_last_segment(cluster):
+    write_row(cluster)
+    assert cluster.nodes[0].stop() == 0
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    client = primary.connect()
+    for index in range(5):
+        client.write("ROW.PUT", "t", index, MARKER)
+    primary.kill()
+    pack_key, segment_key = max(cluster.store.list_objects("packs/")), max(cluster.store.list_objects("log/"))
+    cluster.store.put_object(pack_key, b"damaged")
+    cluster.store.delete_object(segment_key)
+
+    result = run_command(cluster, "purge", versions_only=True)
+    assert (result.returncode, segment_key in result.stdout) == (3, True), result
+    assert len(list_versions(cluster, f"{PREFIX}/{pack_key}")) >= 2
+    assert list_versions(cluster, f"{PREFIX}/{segment_key}")
+
+
+def test_caches_only_deletes_the_version_of_a_late_object(cluster):
+    client = write_row(cluster)
+    old_keys = set(cluster.store.list_objects("packs/"))
+    delete_row(client)
+    run_successfully(cluster, "purge")
+    purged_key = max(old_keys - set(cluster.store.list_objects("packs/")))
+    cluster.store.put_object(purged_key, MARKER)
+    cluster.store.delete_object(purged_key)
+    run_successfully(cluster, "purge", caches_only=True)
+    assert search_versions(cluster) == []

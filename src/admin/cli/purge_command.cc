@@ -88,7 +88,8 @@ bool print_log_summary(const purge::LogErasure& erasure) {
   for (const auto& [address, reason] : erasure.failed_nodes) fmt::print("not erased: log node {}\n", reason);
   if (erasure.failed_nodes.empty()) return true;
   fmt::print(
-      "once such a log node runs, repeat with --caches-only; otherwise destroy its disk, replace it with fstore log "
+      "once such a log node and the primary of its writes run, repeat with --caches-only; otherwise destroy its disk, "
+      "replace it with fstore log "
       "--nodes, and name it with fstore log --forget\n");
   return false;
 }
@@ -99,11 +100,21 @@ bool print_version_summary(const Result<purge::VersionSummary>& versions) {
   } else if (versions->is_bucket_versioned) {
     fmt::print("the bucket is versioned: deleted {} old versions\n", versions->deleted_count);
   }
-  return versions.has_value();
+  if (!versions || versions->doubtful_keys.empty()) return versions.has_value();
+  fmt::print(
+      "not erased: old versions of {} missing or damaged objects, such as '{}', which a rollback may have discarded; "
+      "restore any that is lost, and repeat the whole purge\n",
+      versions->doubtful_keys.size(), versions->doubtful_keys.front());
+  return false;
 }
 
 bool print_remainder(const purge::Remainder& remainder, const Result<purge::VersionSummary>& versions) {
   bool is_complete = print_version_summary(versions) && remainder.keys.empty();
+  if (remainder.undone_purge_count > 0) {
+    is_complete = false;
+    fmt::print("not erased: the rows of {} purges that fstore repair has undone; repeat them, or purge all tables\n",
+               remainder.undone_purge_count);
+  }
   if (!remainder.imports.empty())
     fmt::print("left the packs of the open imports {}\n", fmt::join(remainder.imports, ", "));
   if (remainder.history) {
@@ -131,11 +142,12 @@ bool print_remainder(const purge::Remainder& remainder, const Result<purge::Vers
 }
 
 Result<bool> finish_purge(DatabaseClient& database, const purge::RewriteSummary& rewrite,
-                          const purge::RewriteOptions& options) {
+                          const purge::RewriteOptions& options, bool is_log_complete = true) {
   ObjectStore& store = database.get_store();
   return database.run_task(purge::wait_for_deletions(store, rewrite, options))
       .map([&](const purge::Remainder& remainder) {
-        return print_remainder(remainder, database.run_task(purge::delete_old_versions(store, options)));
+        return print_remainder(remainder,
+                               database.run_task(purge::delete_old_versions(store, options, is_log_complete)));
       });
 }
 
@@ -144,8 +156,8 @@ Result<bool> purge_versions_only(DatabaseClient& database, const purge::RewriteO
   const auto last_purge = database.retry_request([&] { return database.run_task(purge::read_last_purge(store)); });
   FSTORE_RETURN_IF_ERROR(last_purge);
   if (const std::optional<purge::RewriteSummary>& rewrite = *last_purge)
-    return finish_purge(database, *rewrite, options);
-  const Result<purge::VersionSummary> versions = database.run_task(purge::delete_old_versions(store, options));
+    return finish_purge(database, *rewrite, options, false);
+  const Result<purge::VersionSummary> versions = database.run_task(purge::delete_old_versions(store, options, false));
   if (versions && !versions->is_bucket_versioned) fmt::print("the bucket is not versioned\n");
   return print_version_summary(versions);
 }
@@ -214,7 +226,12 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
     const Result<Root> root = database.read_root();
     FSTORE_RETURN_IF_ERROR(root);
     const uint64_t id = root->checkpoint.id;
-    return erase_disks(id).and_then([&](bool is_complete) { return erase_standby(is_complete, id, nullptr); });
+    return erase_disks(id).and_then([&](bool are_disks_erased) {
+      // A node that the purge missed may have stored objects since, which are old versions once they are deleted.
+      const bool are_versions_erased =
+          print_version_summary(database.run_task(purge::delete_old_versions(database.get_store(), options, false)));
+      return erase_standby(are_disks_erased && are_versions_erased, id, nullptr);
+    });
   }
   FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
   // Listed first, so that the checkpoint of the rewrite includes each of these imports that the database has begun.

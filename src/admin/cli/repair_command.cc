@@ -8,6 +8,7 @@
 
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
+#include "admin/purge/stored_deadlines.h"
 #include "admin/repair/generation_sealer.h"
 #include "admin/repair/segment_rebuilder.h"
 #include "admin/repair/surviving_generation.h"
@@ -130,10 +131,17 @@ class RepairCommand {
     // A primary that then replaces its generation changes the root, which the second diagnosis or the update detects.
     if (plan->seals_log_nodes) FSTORE_RETURN_IF_ERROR(seal_log_nodes(plan->newest_root));
     FSTORE_RETURN_IF_ERROR(check_plan_is_stable(*plan));
+    const Result<size_t> undone_purge_count =
+        runner_.run_task(purge::mark_undone_purges(store_, plan->state.catalog.checkpoint.id));
+    FSTORE_RETURN_IF_ERROR(undone_purge_count);
     std::random_device random;
     const uint64_t random_bits = std::uniform_int_distribution<uint64_t>()(random);
     FSTORE_RETURN_IF_ERROR(runner_.run_task(repair::apply_repair(store_, std::move(*plan), random_bits)));
     fmt::print("repaired; start the nodes\n");
+    if (*undone_purge_count > 0) {
+      fmt::print("not erased: the packs of that checkpoint hold the rows of {} later purges; then repeat them\n",
+                 *undone_purge_count);
+    }
     return EXIT_SUCCESS;
   }
 

@@ -33,7 +33,13 @@ class DeletionWaiter {
       if (!remainder || remainder->keys.empty()) co_return remainder;
       const TimePoint now = get_current_time();
       if (std::exchange(previous_keys, remainder->keys) != remainder->keys) progress_time = now;
-      if (now - progress_time > options_.timeout) co_return remainder;
+      if (now - progress_time > options_.timeout) {
+        // A later run with --versions-only then waits for the same objects. A full store refuses it.
+        if (const Result<Duration> delay = co_await store_deadline(store_, root_, summary_); !delay) {
+          spdlog::warn("recording the purge: {}", delay.error().message);
+        }
+        co_return remainder;
+      }
       if (now - log_time >= kProgressInterval) {
         log_time = now;
         spdlog::info("waiting for the deletion of {}{} objects, one --retention after {}",
@@ -48,6 +54,12 @@ class DeletionWaiter {
   Task<Result<Remainder>> find_remainder() {
     FSTORE_CO_RETURN_IF_ERROR(co_await update_catalog());
     Remainder remainder;
+    if (!undone_purge_count_) {
+      const Result<size_t> count = co_await clear_repeated_purges(store_, catalog_, summary_);
+      FSTORE_CO_RETURN_IF_ERROR(count);
+      undone_purge_count_ = *count;
+    }
+    remainder.undone_purge_count = *undone_purge_count_;
     for (const auto& [id, lease] : catalog_.leases) {
       if (lease.state == Lease::State::kImporting) remainder.imports.push_back(id);
       if (lease.state == Lease::State::kExporting) remainder.exports.push_back(id);
@@ -124,6 +136,7 @@ class DeletionWaiter {
   Root root_;
   Catalog catalog_;
   std::optional<absl::btree_set<PackId>> old_packs_;
+  std::optional<size_t> undone_purge_count_;
 };
 
 }  // namespace

@@ -17,6 +17,7 @@ struct Remainder {
   std::vector<std::string> keys;   // Some of the objects that were not deleted within the timeout.
   std::vector<LeaseId> imports;    // Open ones, whose packs are left as they are.
   std::vector<LeaseId> exports;    // They postpone deletions.
+  size_t undone_purge_count = 0;   // Of the purges that a repair has undone, and that have not been repeated.
 };
 
 // `key` is an object of the checkpoint `name`.

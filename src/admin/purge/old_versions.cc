@@ -2,6 +2,7 @@
 
 #include "admin/inspect/stored_database.h"
 #include "admin/purge/deletion_waiter.h"
+#include "admin/purge/needed_versions.h"
 #include "storage/log/log_objects.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/stored_objects.h"
@@ -10,10 +11,12 @@ namespace fstore::purge {
 namespace {
 
 constexpr size_t kConcurrency = 64;
+constexpr size_t kReadConcurrency = 16;  // Of whole packs.
 
 class VersionDeleter {
  public:
-  VersionDeleter(ObjectStore& store, RewriteOptions options) : store_(store), options_(std::move(options)) {}
+  VersionDeleter(ObjectStore& store, RewriteOptions options, bool is_log_complete)
+      : store_(store), options_(std::move(options)), is_log_complete_(is_log_complete) {}
 
   Task<Result<VersionSummary>> run() {
     const Result<bool> is_versioned = co_await retry_step([&] { return store_.is_bucket_versioned(); });
@@ -26,7 +29,8 @@ class VersionDeleter {
       if (status) status = co_await delete_versions(prefix);
     }
     store_.set_key_namespace(root_.key_namespace);
-    co_return status.map([&] { return VersionSummary{true, deleted_count_}; });
+    if (status) status = co_await delete_unneeded_versions();
+    co_return status.map([&] { return VersionSummary{true, deleted_count_, std::move(doubtful_keys_)}; });
   }
 
  private:
@@ -84,7 +88,47 @@ class VersionDeleter {
   }
 
   Task<Status> delete_erasable_versions(std::vector<NoncurrentVersion> versions) {
-    std::erase_if(versions, [&](const NoncurrentVersion& version) { return !is_erasable(version.stored_key); });
+    std::erase_if(versions, [&](const NoncurrentVersion& version) {
+      if (is_erasable(version.stored_key)) return false;
+      const std::string key = KeyNamespace::split_key(version.stored_key).second;
+      if (root_.key_namespace.qualify_key(key) == version.stored_key &&
+          (parse_log_object_key(key) || parse_pack_key(key) || parse_checkpoint_key(key))) {
+        spared_versions_[key].push_back(version);
+      }
+      return true;
+    });
+    co_return co_await submit_deletions(std::move(versions));
+  }
+
+  Task<Status> delete_unneeded_versions() {
+    VersionClassifier classifier(store_, root_, catalog_, held_packs_);
+    std::vector<std::string> keys;
+    keys.reserve(spared_versions_.size());
+    for (const auto& [key, versions] : spared_versions_) keys.push_back(key);
+    std::vector<NoncurrentVersion> unneeded;
+    const auto classify_versions = [&](size_t index) { return add_if_unneeded(classifier, keys[index], unneeded); };
+    FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(keys.size(), kReadConcurrency, classify_versions));
+    std::ranges::sort(doubtful_keys_);
+    store_.set_key_namespace({});
+    const Status status = co_await submit_deletions(std::move(unneeded));
+    store_.set_key_namespace(root_.key_namespace);
+    co_return status;
+  }
+
+  Task<Status> add_if_unneeded(VersionClassifier& classifier, const std::string& key,
+                               std::vector<NoncurrentVersion>& unneeded) {
+    const Result<VersionState> state = co_await retry_step([&] { return classifier.classify_versions(key); });
+    FSTORE_CO_RETURN_IF_ERROR(state);
+    const std::vector<NoncurrentVersion>& versions = spared_versions_.at(key);
+    if (*state == VersionState::kUnneeded || (*state == VersionState::kAfterLog && is_log_complete_)) {
+      unneeded.insert(unneeded.end(), versions.begin(), versions.end());
+    } else if (*state == VersionState::kAfterLog || versions.size() > 1) {
+      doubtful_keys_.push_back(versions.front().stored_key);
+    }
+    co_return Status();
+  }
+
+  Task<Status> submit_deletions(std::vector<NoncurrentVersion> versions) {
     const Status status = co_await inspect::run_concurrently(versions.size(), kConcurrency, [&](size_t index) {
       return retry_step([this, &version = versions[index]] {
         return store_.submit_deletion({.key = version.stored_key, .version_id = version.version_id});
@@ -97,16 +141,19 @@ class VersionDeleter {
 
   ObjectStore& store_;
   RewriteOptions options_;
+  bool is_log_complete_;
   Root root_;
   Catalog catalog_;
   HeldPacks held_packs_;
   size_t deleted_count_ = 0;
+  std::map<std::string, std::vector<NoncurrentVersion>> spared_versions_;  // By a key that the database needs.
+  std::vector<std::string> doubtful_keys_;
 };
 
 }  // namespace
 
-Task<Result<VersionSummary>> delete_old_versions(ObjectStore& store, RewriteOptions options) {
-  VersionDeleter deleter(store, std::move(options));
+Task<Result<VersionSummary>> delete_old_versions(ObjectStore& store, RewriteOptions options, bool is_log_complete) {
+  VersionDeleter deleter(store, std::move(options), is_log_complete);
   co_return co_await deleter.run();
 }
 

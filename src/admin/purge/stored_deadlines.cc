@@ -5,6 +5,66 @@
 #include "storage/metadata/stored_purges.h"
 
 namespace fstore::purge {
+namespace {
+
+// The mark of an undone purge is a copy of its entry that no checkpoint satisfies.
+constexpr uint64_t kUndoneCheckpointId = UINT64_MAX;
+
+bool is_undone(const PurgeDeadline& deadline) { return deadline.clean_checkpoint_id == kUndoneCheckpointId; }
+
+// Applies `edit` to the entries, and returns the number of undone purges. It stores them if that number has changed.
+Task<Result<size_t>> edit_marks(ObjectStore& store, absl::FunctionRef<void(std::vector<PurgeDeadline>&)> edit) {
+  Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store);
+  if (is_object_lost(deadlines)) co_return 0;
+  FSTORE_CO_RETURN_IF_ERROR(deadlines);
+  PutRequest request{std::string(kPurgeDeadlinesKey)};
+  deadlines = allow_retry_if_collected(co_await read_object_for_update<PurgeDeadlines>(store, request));
+  FSTORE_CO_RETURN_IF_ERROR(deadlines);
+  const auto old_count = std::ranges::count_if(deadlines->entries, is_undone);
+  edit(deadlines->entries);
+  const auto count = std::ranges::count_if(deadlines->entries, is_undone);
+  if (count != old_count) {
+    request.body = share_bytes(encode_object(*deadlines));
+    FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
+  }
+  co_return static_cast<size_t>(count);
+}
+
+}  // namespace
+
+Task<Result<size_t>> mark_undone_purges(ObjectStore& store, uint64_t checkpoint_id) {
+  const auto add_marks = [&](std::vector<PurgeDeadline>& entries) {
+    for (PurgeDeadline mark : std::vector(entries)) {
+      const auto is_same_mark = [&](const PurgeDeadline& other) {
+        return is_undone(other) && other.first_checkpoint == mark.first_checkpoint && other.scope == mark.scope;
+      };
+      if (mark.clean_checkpoint_id <= checkpoint_id || std::ranges::any_of(entries, is_same_mark)) continue;
+      mark.clean_checkpoint_id = kUndoneCheckpointId;
+      entries.push_back(std::move(mark));
+    }
+  };
+  co_return co_await edit_marks(store, add_marks);
+}
+
+Task<Result<size_t>> clear_repeated_purges(ObjectStore& store, const Catalog& catalog, RewriteSummary summary) {
+  const auto is_repeated = [&](const PurgeDeadline& mark) {
+    return is_undone(mark) && mark.first_checkpoint.id < summary.first_checkpoint.id &&
+           std::ranges::all_of(
+               catalog.tables,
+               [&](const auto& table) {
+                 return summary.scope.contains(table.first) || !mark.scope.contains(table.first) ||
+                        table.first >= mark.first_checkpoint.point.next_table_id;
+               });
+  };
+  const auto remove_marks = [&](std::vector<PurgeDeadline>& entries) {
+    // Otherwise the purge of `summary` would seem to repeat an earlier one that the same repair has undone.
+    const auto is_own_mark = [&](const PurgeDeadline& mark) {
+      return is_undone(mark) && mark.first_checkpoint == summary.first_checkpoint;
+    };
+    if (std::ranges::none_of(entries, is_own_mark)) std::erase_if(entries, is_repeated);
+  };
+  co_return co_await edit_marks(store, remove_marks);
+}
 
 Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, RewriteSummary summary) {
   const Result<StoredObject> stored_root = co_await store.get_object({std::string(kRootKey)});
@@ -48,9 +108,10 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
 }
 
 Task<Result<std::optional<RewriteSummary>>> read_last_purge(ObjectStore& store) {
-  const Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store);
+  Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store);
   if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return std::nullopt;
   FSTORE_CO_RETURN_IF_ERROR(deadlines);
+  std::erase_if(deadlines->entries, is_undone);
   if (deadlines->entries.empty()) co_return std::nullopt;
   const PurgeDeadline last = std::ranges::max(deadlines->entries, {}, &PurgeDeadline::clean_checkpoint_id);
   co_return RewriteSummary{

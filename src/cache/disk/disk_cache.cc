@@ -26,6 +26,7 @@ void DiskCache::start(uint64_t database_id) {
 Task<> DiskCache::run(uint64_t database_id) {
   co_await file_.open_files(database_id, open_attempted_);
   open_time_ = get_current_time();
+  scrubber_.record_inherited_packs();
   tasks_.spawn(file_.monitor_files());
   tasks_.spawn(scrubber_.run());
   co_await filler_.run();
@@ -96,6 +97,7 @@ Task<Status> DiskCache::erase_released_packs(TimePoint max_release_time) {
   if (open_time_ >= max_release_time) {
     co_return make_error(ErrorCode::kUnavailable, "the disk cache was not open: {}", health_.get_last_error());
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await scrubber_.remove_foreign_packs(file_));
   while (tracker_.remove_released_pack(max_release_time)) {
   }
   const auto is_released = [&](PackId pack) {

@@ -2,12 +2,16 @@
 
 #include "cache/disk/pack_trailer.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/lease.h"
+#include "storage/format/object_keys.h"
 
 namespace fstore {
 namespace {
 
 constexpr uint64_t kReadBytes = 256 * kKiB;
 constexpr size_t kSuspectsPerDamagedPack = 4;
+constexpr size_t kComparisonCount = 32;  // At a time.
 
 }  // namespace
 
@@ -29,16 +33,67 @@ Task<> PackScrubber::run() {
   }
 }
 
-Task<Status> PackScrubber::verify_pack(PackId pack, PackState state) {
+Task<Result<std::string>> PackScrubber::read_copy(PackId pack, uint64_t offset, uint64_t end) {
   const RequestContext request{.priority = Priority::kBackground, .tenant = kFillTenant};
   std::string bytes;
-  bytes.reserve(state.stored_bytes);
+  bytes.reserve(end - offset);
   const auto append_bytes = [&](std::string_view part) { bytes.append(part); };
-  while (bytes.size() < state.stored_bytes) {
-    const ByteRange range{bytes.size(), std::min(kReadBytes, state.stored_bytes - bytes.size())};
+  while (offset + bytes.size() < end) {
+    const ByteRange range{offset + bytes.size(), std::min(kReadBytes, end - offset - bytes.size())};
     FSTORE_CO_RETURN_IF_ERROR(co_await source_.read_stored_bytes(pack, range, request, append_bytes));
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await verify_pack_copy(pack, share_bytes(std::move(bytes)), state.total_bytes, store_));
+  co_return bytes;
+}
+
+Task<Status> PackScrubber::verify_pack(PackId pack, PackState state) {
+  Result<std::string> bytes = co_await read_copy(pack, 0, state.stored_bytes);
+  FSTORE_CO_RETURN_IF_ERROR(bytes);
+  FSTORE_CO_RETURN_IF_ERROR(co_await verify_pack_copy(pack, share_bytes(std::move(*bytes)), state.total_bytes, store_));
+  co_return Status();
+}
+
+void PackScrubber::record_inherited_packs() {
+  for (size_t shard_index = 0; shard_index < PackIndex::kShardCount; ++shard_index) {
+    index_.visit_shard(shard_index, [&](PackId pack, const PackState& state) {
+      // Histories diverge at the start of a term, so they share the first one.
+      if (state.is_stored() && (is_import_pack(pack) || get_pack_term(pack) > 1)) inherited_packs_.push_back(pack);
+    });
+  }
+}
+
+Task<Status> PackScrubber::remove_foreign_packs(PackFile& file) {
+  while (!inherited_packs_.empty()) {
+    const size_t first_index = inherited_packs_.size() - std::min(inherited_packs_.size(), kComparisonCount);
+    TaskGroup tasks;
+    std::vector<Future<Status>> results;
+    for (const PackId pack : std::span(inherited_packs_).subspan(first_index)) {
+      results.push_back(tasks.spawn(remove_if_foreign(pack, file)));
+    }
+    for (Future<Status>& result : results) FSTORE_CO_RETURN_IF_ERROR(co_await result);
+    inherited_packs_.resize(first_index);
+  }
+  co_return Status();
+}
+
+// It compares the offsets and checksums of the last pages, because reading a whole disk would exceed a purge's timeout.
+Task<Status> PackScrubber::remove_if_foreign(PackId pack, PackFile& file) {
+  const PackState state = index_.find_pack(pack).value_or(PackState());
+  if (!state.is_stored() || state.use != PackState::Use::kLive) co_return Status();
+  const Result<StoredObject> object = co_await store_.get_object({.key = get_pack_key(pack),
+                                                                  .range = ByteRange{state.total_bytes, kMaxPackBytes},
+                                                                  .priority = Priority::kBackground,
+                                                                  .allows_short_range = true});
+  if (has_error_code(object, ErrorCode::kUnavailable)) co_return tl::unexpected(object.error());
+  const Result<PackDirectory> directory =
+      object.and_then([](const StoredObject& stored) { return decode_object<PackDirectory>(*stored.body); });
+  // The copy of a pack that the store has lost or damaged may be the only one.
+  if (!directory || directory->entries.empty()) co_return Status();
+  const uint64_t tail_bytes = std::max<uint64_t>(kReadBytes, directory->entries.back().length);
+  const auto offset = static_cast<uint32_t>(state.total_bytes - std::min<uint64_t>(state.total_bytes, tail_bytes));
+  const Result<std::string> bytes = co_await read_copy(pack, std::min(offset, state.stored_bytes), state.stored_bytes);
+  if (index_.find_pack(pack).value_or(PackState()).extents != state.extents) co_return Status();
+  if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return tl::unexpected(bytes.error());
+  if (!bytes || !matches_directory(pack, *bytes, offset, *directory)) file.remove_pack(pack);
   co_return Status();
 }
 

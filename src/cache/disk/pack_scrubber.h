@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cache/disk/disk_source.h"
+#include "cache/disk/pack_file.h"
 
 namespace fstore {
 
@@ -17,8 +18,16 @@ class PackScrubber {
   Task<> run();
   void add_suspect(PackId pack);
 
+  // Called once the files are open. After a rollback of the store, or on a duplicate, the packs that an earlier process
+  // has stored can be those of another history with the same ids.
+  void record_inherited_packs();
+  // Compares those packs with the store, each once, and removes the others from `file`.
+  Task<Status> remove_foreign_packs(PackFile& file);
+
  private:
   Task<Status> verify_pack(PackId pack, PackState state);
+  Task<Status> remove_if_foreign(PackId pack, PackFile& file);
+  Task<Result<std::string>> read_copy(PackId pack, uint64_t offset, uint64_t end);
   void add_further_suspects();
 
   PackIndex& index_;
@@ -26,6 +35,7 @@ class PackScrubber {
   DiskHealth& health_;
   ObjectStore& store_;
   std::set<PackId> suspects_;
+  std::vector<PackId> inherited_packs_;  // That have not been compared yet.
   std::vector<PackId> unvisited_packs_;  // Of the shard before `next_shard_index_`.
   size_t next_shard_index_ = 0;
   Signal suspect_added_;

@@ -83,6 +83,21 @@ SharedBytes add_pack_trailer(PackId pack, std::string_view bytes) {
   return share_bytes(std::move(copy));
 }
 
+bool matches_directory(PackId pack, std::string_view bytes, uint32_t offset, const PackDirectory& directory) {
+  std::string buffer;
+  uint32_t end = 0;
+  for (const PackEntry& entry : directory.entries) {
+    const uint32_t start = std::exchange(end, end + entry.length);
+    if (start < offset) continue;
+    if (end - offset > bytes.size() ||
+        !open_page(bytes.substr(start - offset, entry.length), entry.get_reference(pack, start), buffer))
+      return false;
+  }
+  if (end < offset) return false;
+  const std::string_view trailer = bytes.substr(end - offset, kPackTrailerBytes);
+  return trailer.empty() || trailer.ends_with(kTrailerMagic);  // Version 0.2.0 stored none.
+}
+
 Task<Result<SharedBytes>> verify_pack_copy(PackId pack, SharedBytes bytes, uint32_t byte_count, ObjectStore& store) {
   const std::string_view unpadded = std::string_view(*bytes).substr(0, bytes->find_last_not_of('\0') + 1);
   if (bytes->size() > byte_count && unpadded.size() >= kPackTrailerBytes && unpadded.ends_with(kTrailerMagic)) {

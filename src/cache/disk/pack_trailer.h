@@ -3,7 +3,7 @@
 #pragma once
 
 #include "runtime/base/task.h"
-#include "storage/format/types.h"
+#include "storage/format/pack.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore {
@@ -13,6 +13,10 @@ inline constexpr uint32_t kPackTrailerBytes = 16;
 // `bytes` are the pages, or the whole object, whose directory then becomes the zeros. The result is kPackTrailerBytes
 // longer in both cases.
 SharedBytes add_pack_trailer(PackId pack, std::string_view bytes);
+
+// `bytes` are a copy of `pack` from `offset` on. Returns false if the pages in them
+// or the offset of the trailer differ from `directory`.
+bool matches_directory(PackId pack, std::string_view bytes, uint32_t offset, const PackDirectory& directory);
 
 // Returns `bytes` if their trailer is correct. A copy without one, as version 0.2.0 stored them, is compared with the
 // directory in `store` instead, and its first `byte_count` bytes are returned with a trailer. Fails with kCorrupt if

@@ -134,6 +134,7 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   if (policy.is_checkpoint_due(root) || lacks_intact_checkpoint(root)) {
     std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
   }
+  policy.correct_future_time(root);
   const Duration window = std::chrono::milliseconds(window_ms);
   const uint64_t expired_id = std::max({released_end_id_, ages_.find_newest_checkpoint(root.history, window),
                                         purge_deadlines_.find_newest_checkpoint(root.history, window)});

@@ -16,6 +16,8 @@ constexpr size_t kMinSlotCount = 4096;
 constexpr size_t kMaxSlotCount = 131'072;
 constexpr size_t kSlotsPerStep = 1024;
 constexpr Duration kEncodingPeriod = 1s;
+// A purge omits a node that has no hot set once it has been absent for NodeRecorder::kAbsenceTimeout.
+constexpr Duration kMaxUnsavedSampleAge = 4min;
 
 // Fails only with kUnavailable, after which a purge repeats the erasure.
 Task<Status> check_stored_database(ObjectStore& store) {
@@ -36,6 +38,7 @@ HotSetSaver::HotSetSaver(KeySampler& sampler, ObjectStore& store, const Prewarme
 
 Task<> HotSetSaver::run() {
   for (uint64_t saved_sample_count = 0;;) {
+    if (!empty_time_ || sampler_.get_sample_count() == 0) empty_time_ = get_current_time();
     co_await sleep_for(kInterval);
     const uint64_t sample_count = sampler_.get_sample_count();
     if (sample_count == saved_sample_count || !prewarmer_.is_memory_filled()) continue;
@@ -53,7 +56,7 @@ Task<> HotSetSaver::run() {
 }
 
 Task<> HotSetSaver::discard_samples() {
-  sampler_.clear_samples();
+  clear_samples();
   co_await saves_.join();
 }
 
@@ -91,11 +94,18 @@ Task<Result<std::string>> HotSetSaver::read_or_create_etag() {
   const bool is_absent = has_error_code(etag, ErrorCode::kNotFound);
   if (!is_absent && etag != "") co_return etag;
   // A purge erases the object of a node that it cannot reach, whose samples may have purged keys.
-  if (std::exchange(has_stored_object_, false)) sampler_.clear_samples();
+  if (std::exchange(has_stored_object_, false)) clear_samples();
   if (sampler_.get_sample_count() == 0) co_return make_error(ErrorCode::kNotFound, "'{}' has no keys", key);
   const HotSet empty_hot_set{{make_nonce()}};
-  co_return co_await store_.put_object(
+  Result<std::string> created_etag = co_await store_.put_object(
       {.key = key, .body = share_bytes(encode_object(empty_hot_set)), .if_absent = is_absent});
+  if (empty_time_ && get_current_time() - *empty_time_ > kMaxUnsavedSampleAge) clear_samples();
+  co_return created_etag;
+}
+
+void HotSetSaver::clear_samples() {
+  sampler_.clear_samples();
+  empty_time_ = get_current_time();
 }
 
 SampledKey HotSetSaver::make_nonce() { return {kNoTable, fmt::format("{}-{}", get_wall_time_ms(), nonce_count_++)}; }

@@ -26,6 +26,7 @@ class HotSetSaver {
  private:
   Task<Status> save_hot_set();
   Task<Result<std::string>> read_or_create_etag();
+  void clear_samples();
   SampledKey make_nonce();
   Task<SharedBytes> encode_hot_set();
 
@@ -34,7 +35,8 @@ class HotSetSaver {
   const Prewarmer& prewarmer_;
   const size_t slot_count_;
   uint64_t nonce_count_ = 0;
-  bool has_stored_object_ = false;  // As of the last save.
+  bool has_stored_object_ = false;       // As of the last save.
+  std::optional<TimePoint> empty_time_;  // When the sampler was last known to have no keys.
   TaskGroup saves_;
 };
 

@@ -64,6 +64,14 @@ uint64_t HistoryPolicy::choose_kept_time_ms(const Root& root) const {
   return std::min(now_ms_, std::max(publication_time_ms, root.history.checkpoints.back().time_ms + interval_ms_));
 }
 
+void HistoryPolicy::correct_future_time(Root& root) const {
+  // The time of the oldest one is the lower bound of the times that can be restored.
+  if (std::ranges::count(root.history.checkpoints, false, &KeptCheckpoint::is_retired) < 2) return;
+  KeptCheckpoint& newest = root.history.checkpoints.back();
+  if (newest.checkpoint.id != root.checkpoint.id || newest.time_ms <= now_ms_ + interval_ms_) return;
+  newest.time_ms = now_ms_ - std::min(now_ms_, root.ages.find_age_ms(root.checkpoint.id).value_or(0));
+}
+
 bool HistoryPolicy::is_age_update_due(const Root& root, const RecordedAges& current_ages) const {
   // A single checkpoint never expires.
   if (std::ranges::count(root.history.checkpoints, false, &KeptCheckpoint::is_retired) < 2) return false;

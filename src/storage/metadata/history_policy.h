@@ -41,6 +41,9 @@ class HistoryPolicy {
   // Returns the `time_ms` for keeping the newest checkpoint of `root`: the time at which it became due, if downtime or
   // a full store has delayed that. An earlier or a future time would hide a backward clock step from readers.
   [[nodiscard]] uint64_t choose_kept_time_ms(const Root& root) const;
+  // A kept checkpoint that is dated in the future lets none before it expire, and an idle database keeps no further
+  // one. So if that is the newest checkpoint of `root`, it gets the time of its publication by the current clock.
+  void correct_future_time(Root& root) const;
   // True if `current_ages` should be stored without any other change, since a successor may lose the time after them.
   [[nodiscard]] bool is_age_update_due(const Root& root, const RecordedAges& current_ages) const;
   // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be

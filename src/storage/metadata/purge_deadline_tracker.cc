@@ -7,6 +7,17 @@
 #include "storage/metadata/stored_purges.h"
 
 namespace fstore {
+namespace {
+
+// True if the ages of `root` omit no time since the purge, because its primary was the last one, and shared this
+// process's monotonic clock. The store's clock could then only be wrong.
+bool is_downtime_measured(const Root& root, const PurgeDeadline& deadline) {
+  const Term term = deadline.first_checkpoint.point.next_slot.term;
+  return root.ages.clock_id != 0 && root.ages.clock_id == Executor::get_current().get_clock_id() &&
+         root.checkpoint.point.next_slot.term == term && root.term <= term + 1;
+}
+
+}  // namespace
 
 PurgeDeadlineTracker::PurgeDeadlineTracker(ObjectStore& store, const Root& root, TimeSource time_source)
     : store_(store) {
@@ -34,6 +45,7 @@ Task<> PurgeDeadlineTracker::load_deadlines(Root root, TimeSource time_source) {
   for (Backoff backoff(1s, 1min);; co_await backoff.sleep()) {
     Result<PurgeDeadlines> deadlines = co_await read_purge_deadlines(store_);
     if (has_error_code(deadlines, ErrorCode::kNotFound)) co_return;
+    if (deadlines) std::erase_if(deadlines->entries, std::bind_front(is_downtime_measured, std::cref(root)));
     // The damage may be in transit, so the reads continue.
     const bool is_damaged = has_error_code(deadlines, ErrorCode::kCorrupt);
     if (is_damaged) {

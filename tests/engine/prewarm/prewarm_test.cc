@@ -199,6 +199,20 @@ TEST_F(PrewarmTest, NodeDiscardsItsSamplesOnceItsHotSetIsDeleted) {
               testing::AllOf(testing::HasSubstr("other-key"), Not(testing::HasSubstr("purged-key"))));
 }
 
+TEST_F(PrewarmTest, FirstHotSetOmitsSamplesThatAPurgeMayHaveMissed) {
+  start_with_rows(16 * kMiB);
+  inject_fault(kFollower, kPut, kHotSetKeyPrefix, StoreFault::kFailRequest);
+  read_row(kFollower, "purged-key");
+  run_for(5min);
+  remove_faults(kFollower);
+  for (int round = 0; round < 3; ++round) {
+    read_row(kFollower, "other-key");
+    run_for(4 * HotSetSaver::kInterval);
+  }
+  EXPECT_THAT(read_saved_hot_set(),
+              testing::AllOf(testing::HasSubstr("other-key"), Not(testing::HasSubstr("purged-key"))));
+}
+
 TEST_F(PrewarmTest, LatePutDoesNotUndoAnErasure) {
   start_with_rows(16 * kMiB);
   for (int round = 0; round < 2; ++round) {  // Without and with an existing object.
