@@ -8,6 +8,7 @@ from harness.client import Client
 from harness.ports import format_address
 from harness.process import Process, run_program
 from harness.store import format_store_url
+from harness.transfer import run_successfully
 from harness.waiting import wait_until
 
 USAGE_EXIT_CODE = 2
@@ -140,3 +141,11 @@ def test_unknown_subcommand(binary):
     result = run_program(binary, "folower")
     assert result.returncode == USAGE_EXIT_CODE
     assert "'folower' is not a subcommand" in result.stderr
+
+
+def test_tool_without_a_listener_accepts_a_shared_metrics_token_file(cluster):
+    token_path, config_path = cluster.directory / "metrics-token", cluster.directory / "fstore.conf"
+    token_path.write_text("0123456789abcdef0123456789abcdef\n")
+    config_path.write_text(f'metrics-token-file = "{token_path}"\n')
+    cluster.start_primary().connect().write("TABLE.CREATE", "orders")
+    run_successfully(cluster, "copy", config=config_path, to=format_store_url(cluster.store_port) + "-backup")

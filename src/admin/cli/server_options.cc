@@ -24,12 +24,11 @@ CLI::Option* add_zone_option(CLI::App& command, std::string& zone, const std::st
 }
 
 void add_monitor_options(CLI::App& command, MonitorOptions& options) {
-  CLI::Option* address =
-      command.add_option("--metrics-listen", options.listen_address, "Address for /metrics, /healthz and /readyz")
-          ->type_name("HOST:PORT");
+  command.add_option("--metrics-listen", options.listen_address, "Address for /metrics, /healthz and /readyz")
+      ->type_name("HOST:PORT");
+  // It does not need --metrics-listen, since programs without a listener can share a configuration file that sets it.
   command.add_option("--metrics-token-file", options.token_path, "File with the bearer token that /metrics requires")
-      ->type_name("FILE")
-      ->needs(address);
+      ->type_name("FILE");
 }
 
 void add_tenant_rule_options(CLI::App& command, TenantRule& rule) {

@@ -18,6 +18,7 @@ void AdoptedCheckpoints::record_snapshot(const Snapshot& snapshot) {
   if (point.schema_epoch > end_epoch_) start_epoch_ = end_epoch_ = point.schema_epoch;
   record_name_changes(snapshot);
   if (points_.empty() || point.position > points_.back().position) add_point(point);
+  if (point.position == points_.back().position) points_.back() = point;
   if (changes_.size() > kMaxNameChangeCount) {
     start_epoch_ = std::max(start_epoch_, changes_[changes_.size() - kMaxNameChangeCount].schema_epoch);
   }

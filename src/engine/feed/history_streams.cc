@@ -92,10 +92,15 @@ Result<HistoryStreams::Stream*> HistoryStreams::find_or_start_stream(Position cu
   Position position = checkpoint_root->checkpoint.point.position;
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   checkpoints_.record_snapshot(*snapshot);
+  // Empty segments give one position several slots, of which the history may have only the last.
+  const LogSlot first_slot = checkpoint_root->checkpoint.point.next_slot;
   const LogPoint* adopted = checkpoints_.find_point(cursor);
+  if (adopted != nullptr && adopted->next_slot < first_slot) adopted = nullptr;
   if (adopted != nullptr) position = std::max(position, adopted->position);
   const auto successor = resume_points_.upper_bound(cursor);
-  const auto resume_point = successor != resume_points_.begin() ? std::prev(successor) : resume_points_.end();
+  const bool has_resume_point =
+      successor != resume_points_.begin() && std::prev(successor)->second.next_slot >= first_slot;
+  const auto resume_point = has_resume_point ? std::prev(successor) : resume_points_.end();
   if (resume_point != resume_points_.end()) position = std::max(position, resume_point->first);
 
   if (closest != nullptr && closest->window.get_end_position() >= position) return closest;
