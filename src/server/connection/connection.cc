@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "runtime/base/prefetch.h"
+#include "server/connection/listener.h"
 
 namespace fstore {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 constexpr size_t kSendSliceBytes = 256 * kKiB;
 constexpr Duration kLingerInterval = 1s;
 constexpr Duration kLingerTimeout = 30s;
+// For a reserved connection's first input, and then for its login.
+constexpr Duration kReservedInputTimeout = 250ms;
+constexpr Duration kReservedLoginTimeout = 3s;
+// A node sends it in one packet with its login.
+constexpr std::string_view kReplicateCommand = "$9\r\nREPLICATE\r\n";
 
 bool has_unacknowledged_output(int descriptor) {
   int byte_count = 0;
@@ -20,7 +26,7 @@ bool has_unacknowledged_output(int descriptor) {
 
 }  // namespace
 
-Connection::Connection(const Environment& environment, Socket socket, const Connection* previous)
+Connection::Connection(const Environment& environment, Socket socket, const Connection* previous, bool is_reserved)
     : loop_(environment.loop),
       owner_(environment.owner),
       round_(environment.round),
@@ -28,6 +34,8 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
       work_(previous != nullptr ? previous->work_ : MigrationBudget::Work()),
       descriptor_(socket.get_descriptor()),
       socket_(std::move(socket)),
+      awaits_replicate_(is_reserved),
+      rejected_count_(environment.worker.context.rejected_connection_count),
       auth_timeout_(environment.worker.context.options.auth_timeout),
       session_(
           environment.worker, [this] { synchronize_with_session(); },
@@ -37,6 +45,7 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
   if (!session_.can_receive()) watched_events_ = EPOLLRDHUP;
   loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
+  if (is_reserved) set_rejection_timer(kReservedInputTimeout);
   if (can_park()) state_.store(State::kParked, std::memory_order_release);
 }
 
@@ -44,6 +53,7 @@ Connection::~Connection() {
   if (socket_) session_.get_client_entry().set_descriptor(-1);
   if (linger_timer_) loop_.cancel_timer(*linger_timer_);
   if (login_timer_) loop_.cancel_timer(*login_timer_);
+  if (rejection_timer_) loop_.cancel_timer(*rejection_timer_);
   socket_ ? loop_.unwatch(descriptor_) : loop_.forget_watcher(descriptor_, *this);
 }
 
@@ -59,7 +69,7 @@ bool Connection::try_resume() {
          (state == State::kParked && state_.compare_exchange_strong(state, State::kActive, std::memory_order_relaxed));
 }
 
-bool Connection::can_park() const { return !is_in_round_ && !has_peer_shut_down_ && session_.is_movable(); }
+bool Connection::can_park() const { return !rejection_timer_ && !is_in_round_ && !has_peer_shut_down_ && session_.is_movable(); }
 
 void Connection::drain() {
   if (!try_resume()) return;
@@ -88,6 +98,13 @@ bool Connection::receive_requests() {
   } else if (transfer.is_end_of_stream) {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
+    if (std::exchange(awaits_replicate_, false)) [[unlikely]] {
+      if (std::string_view(round_.get_receive_buffer().data(), transfer.byte_count).find(kReplicateCommand) == std::string_view::npos) {
+        reject_connection();
+        return false;
+      }
+      set_rejection_timer(kReservedLoginTimeout);
+    }
     record_transfer(transfer.byte_count, 0);
     is_in_round_ = true;
     round_.add_requests(*this, session_, transfer.byte_count);
@@ -136,7 +153,7 @@ void Connection::synchronize_with_session() {
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
   watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
-  session_.request_move(migration_budget_.should_move_backlog(work_) && !is_in_round_ && !has_peer_shut_down_);
+  session_.request_move(!rejection_timer_ && migration_budget_.should_move_backlog(work_) && !is_in_round_ && !has_peer_shut_down_);
   if (session_.can_stop_execution()) {
     session_.stop_execution();  // The budget has room, so the owner takes the socket.
   } else if (!can_park()) {
@@ -150,6 +167,18 @@ void Connection::update_login_timer() {
   if (session_.get_login().is_authenticated() != login_timer_.has_value()) return;
   if (login_timer_) return loop_.cancel_timer(*std::exchange(login_timer_, std::nullopt));
   login_timer_ = loop_.start_timer(loop_.get_time() + auth_timeout_, [this] { close(); });
+}
+
+void Connection::set_rejection_timer(Duration timeout) {
+  if (rejection_timer_) loop_.cancel_timer(*rejection_timer_);
+  rejection_timer_ = loop_.start_timer(loop_.get_time() + timeout, [this] { reject_connection(); });
+}
+
+void Connection::reject_connection() {
+  if (!socket_) return;
+  ++rejected_count_;
+  if (!linger_timer_) socket_->send_bytes(kConnectionLimitReply);
+  close();
 }
 
 void Connection::finish_session() {

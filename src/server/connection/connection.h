@@ -39,8 +39,9 @@ class Connection final : public SessionOwner, private EventLoop::Watcher, privat
     MigrationBudget& migration_budget;
   };
 
-  // `previous` is null, or the connection that `socket` was taken from.
-  Connection(const Environment& environment, Socket socket, const Connection* previous);
+  // `previous` is null, or the connection that `socket` was taken from. A connection that `is_reserved` exceeds
+  // --max-clients. It is rejected unless it starts with REPLICATE, whose channel does not count toward that limit.
+  Connection(const Environment& environment, Socket socket, const Connection* previous, bool is_reserved);
   ~Connection() override;
 
   // Thread-safe. Empty unless the connection is parked.
@@ -73,6 +74,8 @@ class Connection final : public SessionOwner, private EventLoop::Watcher, privat
   void synchronize_with_session();
   // The timer runs while the session is unauthenticated.
   void update_login_timer();
+  void set_rejection_timer(Duration timeout);
+  void reject_connection();
   void finish_session();
   // Closes once the client has received all output, or at `deadline`.
   void start_linger_timer(TimePoint deadline);
@@ -93,6 +96,9 @@ class Connection final : public SessionOwner, private EventLoop::Watcher, privat
   bool is_draining_ = false;
   std::optional<TimerId> linger_timer_;
   std::optional<TimerId> login_timer_;
+  std::optional<TimerId> rejection_timer_;  // Set if the connection is reserved.
+  bool awaits_replicate_;
+  std::atomic<uint64_t>& rejected_count_;
   const Duration auth_timeout_;
   Session session_;
 };

@@ -90,14 +90,14 @@ void ConnectionBalancer::add_accepted_connection(size_t loop_index, Socket socke
   add_connection(loop_index, std::move(socket));
 }
 
-void ConnectionBalancer::add_connection(size_t loop_index, Socket socket) {
+void ConnectionBalancer::add_connection(size_t loop_index, Socket socket, bool is_reserved) {
   const TimePoint now = BootClock::now();
   Reader* reader = nullptr;
   size_t attempt_count = 0;
   do {
     reader = readers_[(loop_index + attempt_count) % readers_.size()].get();
   } while (++attempt_count < readers_.size() && reader->is_stalled(now));
-  reader->group.add_connection(std::move(socket));
+  reader->group.add_connection(std::move(socket), is_reserved);
 }
 
 void ConnectionBalancer::drain_connections() {

@@ -22,7 +22,7 @@ class ConnectionBalancer {
 
   // These four are thread-safe.
   // The connection goes to the loop at `loop_index`, or to the next one that is not stalled.
-  void add_connection(size_t loop_index, Socket socket);
+  void add_connection(size_t loop_index, Socket socket, bool is_reserved = false);
   void drain_connections();
   // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
   void reclaim_memory();

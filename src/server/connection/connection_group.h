@@ -19,9 +19,9 @@ class ConnectionGroup final : private Connection::Owner {
                   std::atomic<size_t>& connection_count, std::vector<ConnectionGroup*>& groups);
 
   // These four are thread-safe: they post their work to the loop.
-  void add_connection(Socket socket) {
+  void add_connection(Socket socket, bool is_reserved) {
     ++connection_count_;
-    queue_handover({std::move(socket)});
+    queue_handover({.socket = std::move(socket), .is_reserved = is_reserved});
   }
   void drain_connections();
   // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
@@ -43,6 +43,7 @@ class ConnectionGroup final : private Connection::Owner {
     Socket socket;
     Connection* previous = nullptr;  // Null for a new connection.
     ConnectionGroup* previous_group = nullptr;
+    bool is_reserved = false;
   };
 
   void queue_handover(Handover handover);

@@ -18,6 +18,7 @@ namespace {
 constexpr int kMaxAcceptsPerEvent = 8;
 // The pool of one client.
 constexpr int kMaxBurstCount = 256;
+constexpr size_t kReservedConnectionCount = 64;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr Duration kWarningInterval = 10s;
 
@@ -130,27 +131,30 @@ Listener::~Listener() = default;
 void Listener::stop_listening() { shutdown(socket_.get(), SHUT_RDWR); }
 
 void Listener::admit_connection(Socket socket, TimePoint now) {
-  const size_t other_count = admitting_count_++;
-  if (other_count + get_connection_count() >= options_.max_connection_count &&
-      !options_.anonymous_connections->try_evict_oldest(now)) {
-    reject_connection(std::move(socket));
+  const size_t admitting_count = admitting_count_++;
+  const size_t count = admitting_count + get_connection_count();
+  const bool has_reserve = count < options_.max_connection_count + kReservedConnectionCount;
+  if (count < options_.max_connection_count || options_.anonymous_connections->try_evict_oldest(now)) {
+    assign_connection(std::move(socket), options_.add_connection);
+  } else if (has_reserve && options_.add_reserved_connection) {
+    assign_connection(std::move(socket), options_.add_reserved_connection);
   } else {
-    assign_connection(std::move(socket));
+    reject_connection(std::move(socket));
   }
   --admitting_count_;
 }
 
-void Listener::assign_connection(Socket socket) {
+void Listener::assign_connection(Socket socket, const std::function<void(size_t, Socket)>& add_connection) {
   const size_t index = next_thread_index_++ % options_.thread_count;
-  if (tls_acceptors_.empty()) return options_.add_connection(index, std::move(socket));
+  if (tls_acceptors_.empty()) return add_connection(index, std::move(socket));
   tls_acceptors_[index]->add_socket(
       std::move(socket), *options_.security->get_tls_context(),
-      [this, index](Socket established) { options_.add_connection(index, std::move(established)); });
+      [&add_connection, index](Socket established) { add_connection(index, std::move(established)); });
 }
 
 void Listener::reject_connection(Socket socket) {
   ++options_.rejected_connection_count;
-  if (tls_acceptors_.empty()) socket.send_bytes("-ERR max number of clients reached\r\n");
+  if (tls_acceptors_.empty()) socket.send_bytes(kConnectionLimitReply);
 }
 
 size_t Listener::get_connection_count() const {

@@ -15,6 +15,8 @@ namespace fstore {
 // The descriptors that RLIMIT_NOFILE leaves for clients, beside those that the process needs to make progress.
 size_t count_available_descriptors();
 
+inline constexpr std::string_view kConnectionLimitReply = "-ERR max number of clients reached\r\n";
+
 // Accepts connections, performs their TLS handshakes, and distributes them round-robin over the threads that serve
 // them. Of several accepting loops, the first that is free takes each connection.
 class Listener {
@@ -32,6 +34,9 @@ class Listener {
     std::function<void(size_t thread_index, Socket)> add_connection;
     // Of the sessions. If it is null, only TLS handshakes give way to new connections.
     AnonymousConnections* anonymous_connections = nullptr;
+    // Replaces add_connection() for a few connections above `max_connection_count`, which may be those of other nodes.
+    // If it is null, they are rejected.
+    std::function<void(size_t thread_index, Socket)> add_reserved_connection;
   };
 
   // It is constructed and destroyed while `loops` are not running, or on the only one.
@@ -52,7 +57,7 @@ class Listener {
   class Acceptor;
 
   void admit_connection(Socket socket, TimePoint now);
-  void assign_connection(Socket socket);
+  void assign_connection(Socket socket, const std::function<void(size_t, Socket)>& add_connection);
   void reject_connection(Socket socket);
   [[nodiscard]] size_t get_connection_count() const;
 
