@@ -93,6 +93,14 @@ class Proxy:
         """Discards all further data of the open connections, like a NAT that lost its state. New connections work."""
         self._generation += 1
 
+    def list_connections(self) -> set[asyncio.Task[None]]:
+        return self._connections.copy()
+
+    def close_connections(self, connections: set[asyncio.Task[None]]) -> None:
+        """Closes both ends of some of list_connections(), like a firewall that rejects their packets."""
+        for connection in connections:
+            get_event_loop().call_soon_threadsafe(connection.cancel)
+
     def close(self) -> None:
         self._is_closed.set()
         self._result.result()

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/replication/message_types.h"
 #include "runtime/base/coverage.h"
 #include "storage/log/log_objects.h"
 #include "storage/metadata/root_backup.h"
@@ -19,6 +20,12 @@ bool is_immutable(const std::string& key) {
   return !key.starts_with(kHotSetKeyPrefix) && key.find('/') != std::string::npos;
 }
 bool is_seal(const std::string& body) { return has_object_type(body, Seal::kType); }
+
+// A veto or a partition report, whose new content shows that it is recent.
+bool is_takeover_message(std::string_view key, std::string_view bytes) {
+  return key.starts_with(kChallengeKeyPrefix) &&
+         (bytes.starts_with("veto ") || has_object_type(bytes, static_cast<ObjectType>(MessageType::kPartitionReport)));
+}
 
 }  // namespace
 
@@ -98,7 +105,10 @@ void StoreAuditor::observe_change(const std::string& key, const SharedBytes& pre
   if (!previous && key.starts_with(kChallengeKeyPrefix)) challenge_times_[key] = get_time();
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   if (name && name->term == 0) return;  // StoreChecker replaces its objects.
-  if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
+  if (previous && *previous != *current &&
+      !(is_takeover_message(key, *previous) && is_takeover_message(key, *current))) {
+    verdict_.report_violation("immutable-object", "{} was overwritten", key);
+  }
   if (const std::optional<LogSlot> slot = parse_log_key(key)) observe_log_object(*slot, current);
   if (parse_root_backup_key(key) && key > root_backup_key_) {
     release_times_[std::exchange(root_backup_key_, key)] = get_time();

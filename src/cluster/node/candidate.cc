@@ -1,5 +1,8 @@
 #include "cluster/node/candidate.h"
 
+#include <algorithm>
+
+#include "cluster/node/exit_check.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
 #include "storage/metadata/stored_objects.h"
@@ -11,6 +14,13 @@ namespace {
 constexpr Duration kLogEndTimeout = 1s;
 constexpr Duration kMinCatalogCheckInterval = 10s;
 constexpr int kTrialsPerTimeout = 4;
+// After the end of the log is found, which takes longer than the read of the nodes' addresses.
+constexpr Duration kExitCheckTimeout = 400ms;
+constexpr Duration kPartitionReportInterval = 1s;
+// Besides the silence, a pause of expiry covers the primary's last cut, and this many sequential requests of the
+// candidate.
+constexpr Duration kLastCutDelay = 2s;
+constexpr int kPreparationRequestCount = 12;
 
 // Lists the directory of `key`, after it. In an unused term, that is fast on every store.
 Task<Status> check_listing(ObjectStore& store, std::string key) {
@@ -52,14 +62,15 @@ Task<Status> Candidate::compare_with_primary(StalledWork work, uint32_t serial) 
 }
 
 // A node that claimed the term without the stored catalog or log would displace one that has them in memory.
-Task<Status> Candidate::prepare_takeover(TakeoverReason reason, bool is_following,
+Task<Status> Candidate::prepare_takeover(TakeoverReason reason, const PrimaryContact* contact,
                                          Reachability min_vetoing_reachability) {
   using enum TakeoverReason;
   const Term term = replica_.roots.get_newest_root()->term;
+  const uint64_t reported_sequence = contact != nullptr ? contact->heartbeat.stored_sequence : 0;
   reported_end_.reset();
   // A claim would depose a primary that may still commit, without enabling this node to.
   FSTORE_CO_RETURN_IF_ERROR(co_await log_.check_takeover());
-  if (!is_following) {
+  if (contact == nullptr) {
     co_await log_.catch_up();  // It has then loaded the catalog too.
     co_return co_await store_checker_.wait_for_result();
   }
@@ -71,10 +82,8 @@ Task<Status> Candidate::prepare_takeover(TakeoverReason reason, bool is_followin
   if (!is_urgent || (reason == kSilence && get_current_time() - catalog_check_time_ > kMinCatalogCheckInterval)) {
     catalog = start_catalog_check();
   }
-  if (reason == kSilence) {
-    const LogSlot slot{term, replica_.engine.get_snapshot()->get_end_sequence()};
-    co_await announce_takeover(replica_.store, slot, min_vetoing_reachability);
-  }
+  if (reason == kExit) co_await check_exit();
+  if (reason == kSilence) co_await check_silence(reported_sequence, min_vetoing_reachability);
   if (reason == kPromotion && is_fresh()) {
     // The stream's proofs need no listing, but the takeover does. A stopping primary must not wait for this.
     TaskGroup tasks;
@@ -83,13 +92,53 @@ Task<Status> Candidate::prepare_takeover(TakeoverReason reason, bool is_followin
     FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
     FSTORE_CO_RETURN_IF_ERROR(co_await log);
     FSTORE_CO_RETURN_IF_ERROR(co_await checkpoints);
-  } else if (is_urgent || !is_fresh()) {
+  } else if (!is_urgent && !is_fresh()) {
     co_await log_.catch_up();
   }
   if (is_urgent && !catalog.is_ready()) co_return Status();
   const Status status = co_await catalog;
   if (!status) catalog_check_time_ = kDistantPast;
   co_return status;
+}
+
+Task<> Candidate::check_exit() {
+  TaskGroup tasks;
+  Future<bool> is_confirmed = tasks.spawn(confirm_exit(replica_, environment_.transport, options_.advertise_address));
+  co_await log_.catch_up();
+  co_await is_confirmed.wait_until_ready(get_current_time() + kExitCheckTimeout);
+  if (!is_confirmed.is_ready() || is_confirmed.take_value()) co_return;
+  record_rare_branch("exit of the primary not confirmed");
+  exit_refutation_time_ = get_current_time();
+}
+
+Task<> Candidate::check_silence(uint64_t reported_sequence, Reachability min_vetoing_reachability) {
+  const std::vector<LogSlot> slots = list_notice_slots(replica_, reported_sequence);
+  co_await announce_takeover(replica_.store, slots, min_vetoing_reachability);
+  TaskGroup tasks;
+  Future<std::set<std::string>> reads = tasks.spawn(read_vetoes(replica_.store, slots));
+  co_await log_.catch_up();
+  const std::set<std::string> vetoes = co_await reads;
+  if (std::ranges::includes(known_vetoes_, vetoes)) co_return;
+  known_vetoes_ = vetoes;
+  veto_time_ = get_current_time();
+}
+
+void Candidate::report_partition(Duration silence_timeout, Reachability min_vetoing_reachability) {
+  if (report_tasks_.get_task_count() > 0 || min_vetoing_reachability == Reachability::kStore) return;
+  report_tasks_.spawn(store_partition_report(silence_timeout, min_vetoing_reachability));
+}
+
+Task<> Candidate::store_partition_report(Duration silence_timeout, Reachability min_vetoing_reachability) {
+  const Term term = replica_.roots.get_newest_root()->term;
+  if (co_await log_.check_takeover()) {
+    const Duration pause = 2 * silence_timeout + kLastCutDelay + kPreparationRequestCount * report_duration_;
+    const TimePoint start_time = get_current_time();
+    const PartitionReport report{to_probe_time(start_time), min_vetoing_reachability,
+                                 static_cast<uint64_t>(to_milliseconds(pause))};
+    if (co_await write_partition_report(replica_.store, term, report))
+      report_duration_ = get_current_time() - start_time;
+  }
+  co_await sleep_for(kPartitionReportInterval);
 }
 
 bool Candidate::is_fresh() const {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/node/node_options.h"
 #include "cluster/node/role_machine.h"
+#include "cluster/primary/takeover_notice.h"
 #include "cluster/primary/takeover_trial.h"
 #include "cluster/replication/log_subscriber.h"
 #include "storage/metadata/store_checker.h"
@@ -16,16 +19,26 @@ class Candidate {
 
   Task<Status> open_database_and_check_vacancy(uint64_t new_database_id);
   Task<Status> compare_with_primary(StalledWork work, uint32_t serial);
-  // A silent primary with at least `min_vetoing_reachability` gets the time to veto the takeover.
-  Task<Status> prepare_takeover(TakeoverReason reason, bool is_following, Reachability min_vetoing_reachability);
+  // A silent primary with at least `min_vetoing_reachability` gets the time to veto the takeover. `contact` is null
+  // unless the node is following.
+  Task<Status> prepare_takeover(TakeoverReason reason, const PrimaryContact* contact,
+                                Reachability min_vetoing_reachability);
+  // Stores a PartitionReport in the background, unless it has just done so.
+  void report_partition(Duration silence_timeout, Reachability min_vetoing_reachability);
   Task<Status> wait_for_suspension(LogSubscriber& subscriber);
 
   // Why the store cannot hold a database, if its check has shown that.
   [[nodiscard]] const std::optional<Error>& get_store_violation() const { return store_checker_.get_violation(); }
   // From wait_for_suspension(), if it has run since the last prepare_takeover().
   [[nodiscard]] const std::optional<ReportedLogEnd>& get_reported_end() const { return reported_end_; }
+  // When prepare_takeover() last found a new veto, and when it last failed to confirm an exit.
+  [[nodiscard]] TimePoint get_veto_time() const { return veto_time_; }
+  [[nodiscard]] TimePoint get_exit_refutation_time() const { return exit_refutation_time_; }
 
  private:
+  Task<> check_exit();
+  Task<> check_silence(uint64_t reported_sequence, Reachability min_vetoing_reachability);
+  Task<> store_partition_report(Duration silence_timeout, Reachability min_vetoing_reachability);
   [[nodiscard]] bool is_fresh() const;
   Future<Status> start_catalog_check();
   Task<> check_catalog(Promise<Status> promise);
@@ -37,6 +50,11 @@ class Candidate {
   StoreChecker store_checker_;
   TimePoint catalog_check_time_ = kDistantPast;  // When the last one that has not failed started.
   std::optional<ReportedLogEnd> reported_end_;
+  std::set<std::string> known_vetoes_;  // From the last check_silence().
+  TimePoint veto_time_ = kDistantPast;
+  TimePoint exit_refutation_time_ = kDistantPast;
+  Duration report_duration_{};  // Of the last PUT of a PartitionReport.
+  TaskGroup report_tasks_;
   TaskGroup tasks_;
   TaskGroup checkpoint_tasks_;
 };

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/catalog_follower.h"
 #include "cluster/membership/miss_throttle.h"
+#include "cluster/node/exit_check.h"
 #include "cluster/store_log/tail_messages.h"
 #include "cluster/store_log/tail_recovery.h"
 #include "engine/adoption/import_stager.h"
@@ -241,6 +242,8 @@ Task<> Node::dispatch_channel(std::unique_ptr<Channel> channel) {
   if (!message) co_return;
   if (has_message_type<TailRequest>(**message)) {
     co_await answer_tail_requests(replica_, std::move(channel), *message);
+  } else if (has_message_type<ContactRequest>(**message)) {
+    co_await roles_.answer_contact_request(std::move(channel), *message);
   } else if (LogPublisher* publisher = roles_.get_publisher()) {
     publisher->add_subscriber(std::move(channel), *message);
   }

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "cluster/checkpoint/full_store_collector.h"
+#include "cluster/node/exit_check.h"
+#include "cluster/primary/notice_responder.h"
 #include "runtime/base/coverage.h"
 #include "storage/format/standby.h"
 #include "storage/metadata/root_backup.h"
@@ -74,6 +76,8 @@ Task<> RoleDriver::run() {
 
     if (components_.follower && machine_.should_request_suspension())
       components_.follower->get_subscriber().request_switchover();
+    if (machine_.should_report_partition())
+      candidate_.report_partition(machine_.get_silence_timeout(), get_min_vetoing_reachability());
     if (components_.primary && machine_.get_state() != kLeading &&
         !components_.primary->get_sequencer().has_unanswered_writes()) {
       components_.publisher->announce_suspended_writes(is_draining_);
@@ -92,6 +96,7 @@ RoleObservation RoleDriver::make_observation() const {
     // A standby has no primary on purpose, and its source may be running.
     result.can_fail_over = !candidate_.get_store_violation() && !is_unclaimed_standby(*root);
     result.log_sequence = snapshot->get_end_sequence();
+    result.log_position = snapshot->point.position;
   }
   if (components_.primary) {
     result.switchover_request_time = components_.publisher->get_switchover_request_time();
@@ -103,13 +108,15 @@ RoleObservation RoleDriver::make_observation() const {
   const PrimaryContact& contact = components_.follower->get_primary_contact();
   if (contact.term != root->term) return result;
   result.is_primary_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
-  result.contact_time = contact.rejection_time;
+  result.contact_time = contact.is_rejected ? result.now : contact.rejection_time;
+  result.veto_time = candidate_.get_veto_time();
   // A restarted primary sends heartbeats for the next term even while it cannot claim that term.
   if (contact.heartbeat.term != root->term) return result;
   const TimePoint heartbeat_time = contact.is_applying_segment ? result.now : contact.heartbeat_time;
-  result.contact_time = std::max(result.contact_time, heartbeat_time);
-  result.verified_contact_time = contact.confirmed_heartbeat_time;
+  result.contact_time = std::max({result.contact_time, heartbeat_time, contact.segment_time});
+  result.verified_contact_time = std::max(contact.confirmed_heartbeat_time, contact.segment_time);
   result.exit_time = contact.exit_time;
+  result.is_exit_refuted = contact.exit_time <= candidate_.get_exit_refutation_time();
   result.is_primary_stopping = contact.suspension.is_stopping;
   result.commit_duration = std::chrono::milliseconds(contact.heartbeat.last_commit_ms);
   if (const std::optional<StalledWork> work = find_primary_stall()) {
@@ -216,7 +223,9 @@ void RoleDriver::start_leading(const Leadership& leadership) {
                                                   environment_.checkpoint, environment_.checkpoint_workers, random_());
   coordinator_link_.emplace(components_.publisher->get_cache_coordinator(), replica_.membership);
   const std::string& predecessor = leadership.predecessor_address;
-  role_tasks_.spawn(veto_takeovers(!predecessor.empty() && predecessor != options_.advertise_address));
+  role_tasks_.spawn(respond_to_notices({replica_, *components_.primary, *components_.publisher, components_.own_term,
+                                        !predecessor.empty() && predecessor != options_.advertise_address,
+                                        [this] { return get_reachability(); }, [this] { return write_time_; }}));
   spdlog::info("primary of term {} from position {}", components_.own_term, leadership.log_end.position);
   answer_promotions({});
 }
@@ -235,9 +244,8 @@ Task<Status> RoleDriver::prepare_takeover() {
   role_tasks_.spawn(collect_garbage_when_store_is_full(replica_.store, replica_.roots, replica_.errors,
                                                        {options_.primary.checkpoint.retention}));
   if (!components_.follower) role_tasks_.spawn(follow_if_start_fails());
-  // A former primary may be the isolated one, so it takes the role back only from a node that clients do not reach.
-  return candidate_.prepare_takeover(machine_.get_takeover_reason(), components_.follower != nullptr,
-                                     machine_.has_lost_term() ? get_reachability() : Reachability::kFollowers);
+  const PrimaryContact* contact = components_.follower ? &components_.follower->get_primary_contact() : nullptr;
+  return candidate_.prepare_takeover(machine_.get_takeover_reason(), contact, get_min_vetoing_reachability());
 }
 
 // Clients may take `serving` for the end of an ordinary start, however slow that is. So a starting primary serves reads
@@ -292,23 +300,20 @@ Reachability RoleDriver::get_reachability() const {
   return now - client_contact_time_.load() <= kMaxClientContactAge ? Reachability::kClients : Reachability::kStore;
 }
 
-Task<> RoleDriver::veto_takeovers(bool has_predecessor) {
-  const auto get_sequence = [this] { return replica_.engine.get_snapshot()->get_end_sequence(); };
-  while (true) {
-    const LogSlot slot{components_.own_term, get_sequence()};
-    co_await sleep_for(kTakeoverNoticePollInterval);
-    const Reachability reachability = get_reachability();
-    // Only a node that has lost a term accepts the veto of a primary without followers.
-    if (get_sequence() != slot.sequence || (reachability != Reachability::kFollowers && !has_predecessor)) continue;
-    if (!co_await should_veto_takeover(replica_.store, slot, reachability)) continue;
-    record_rare_branch("primary vetoed a takeover");
-    components_.primary->advance_log();
-    while (get_sequence() == slot.sequence) co_await sleep_for(kTickInterval);
-  }
+// A former primary may be the isolated one, so it takes the role back only from a node that clients do not reach.
+Reachability RoleDriver::get_min_vetoing_reachability() const {
+  return machine_.has_lost_term() ? get_reachability() : Reachability::kFollowers;
+}
+
+Task<> RoleDriver::answer_contact_request(std::unique_ptr<Channel> channel, SharedBytes message) const {
+  return report_contact(std::move(channel), std::move(message), [this] {
+    return components_.follower ? &components_.follower->get_primary_contact() : nullptr;
+  });
 }
 
 void RoleDriver::submit_write(ClientWrite write) {
   record_client_contact(write.start_time);
+  write_time_ = write.start_time;
   write_gate_.submit_write(std::move(write));
 }
 

@@ -30,6 +30,8 @@ class RoleDriver {
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) const;
   Task<Status> promote();
   Task<Status> drain();
+  // Answers a ContactRequest.
+  Task<> answer_contact_request(std::unique_ptr<Channel> channel, SharedBytes message) const;
   // Null unless the node is the primary or is claiming a term.
   [[nodiscard]] LogPublisher* get_publisher() const { return components_.publisher.get(); }
 
@@ -49,8 +51,8 @@ class RoleDriver {
   Task<Status> decide_writes_in_flight() const;
 
   [[nodiscard]] Reachability get_reachability() const;
+  [[nodiscard]] Reachability get_min_vetoing_reachability() const;
   Task<> follow_if_start_fails();
-  Task<> veto_takeovers(bool has_predecessor);
   void answer_promotions(Status status);
   [[nodiscard]] bool is_log_upload_pending() const;
   // Gives up if the stored log does not advance.
@@ -70,6 +72,7 @@ class RoleDriver {
   std::optional<LocalCoordinatorLink> coordinator_link_;
   std::atomic<bool> is_primary_ = false;
   std::atomic<TimePoint> client_contact_time_ = kDistantPast;
+  TimePoint write_time_ = kDistantPast;      // Of the last write of a client.
   std::atomic<Term> last_claimed_term_ = 0;  // The claim may have failed.
   std::atomic<Term> last_led_term_ = 0;
   bool is_draining_ = false;

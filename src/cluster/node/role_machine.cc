@@ -32,6 +32,11 @@ constexpr int kStepTimeoutRatio = 4;
 constexpr Duration kMaxStepTimeout = 10s;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kMinPause = 50ms;
+// The store's client repeats an unanswered request after more than the first of these times, and during an outage after
+// up to the second one, or the third one for background work.
+constexpr Duration kMinRequestTimeout = 1s;
+constexpr Duration kMaxRequestTimeout = 10s;
+constexpr Duration kMaxBackgroundRequestTimeout = 30s;
 
 Duration double_repeatedly(Duration duration, uint64_t count) {
   return duration * (1 << std::min(count, kMaxDoublingCount));
@@ -89,6 +94,7 @@ bool RoleMachine::handle_event(RoleEvent event, const RoleObservation& observati
     return row.source == state_ && row.event == event && (row.guard == nullptr || (this->*row.guard)());
   });
   if (transition == transitions.end()) return false;
+  if (state_ == kComparing) record_trial_duration();
   if (transition->action != nullptr) (this->*transition->action)();
   state_ = transition->target;
   entry_time_ = observed_.now;
@@ -100,22 +106,38 @@ void RoleMachine::record_observation(const RoleObservation& observation) {
   const TimePoint now = observation.now;
   // Silence proves nothing about a period in which this process was not running.
   const bool was_paused = now - observed_.now > kMinPause + timeout_ / 2;
-  if (was_paused || !observed_.can_fail_over || observation.term != observed_.term ||
-      observation.log_sequence != observed_.log_sequence || state_ == kStarting || state_ == kResigning) {
-    progress_time_ = now;
+  if (was_paused || !observed_.can_fail_over || observation.term != observed_.term || state_ == kStarting ||
+      state_ == kResigning) {
+    progress_time_ = watch_start_time_ = now;
   }
+  if (observation.log_sequence != observed_.log_sequence) progress_time_ = now;
+  if (observation.log_position != observed_.log_position) record_time_ = now;
   if (state_ == kStarting) initial_term_ = observation.term;
   if (state_ == kFollowing && observation.contact_time > entry_time_) lost_term_count_ = 0;
   if (observation.has_unanswered_writes || !observation.is_draining) busy_time_ = now;
   observed_ = observation;
 }
 
+void RoleMachine::record_trial_duration() {
+  if (get_state_age() < kMinRequestTimeout) return;
+  slow_trial_duration_ = get_state_age();
+  slow_trial_end_time_ = observed_.now;
+}
+
+// Two nodes that reach only a slow store would otherwise depose each other before either has finished its takeover.
+Duration RoleMachine::get_silence_timeout() const { return double_repeatedly(timeout_, lost_term_count_); }
+
+bool RoleMachine::should_report_partition() const {
+  return state_ < kRequesting && observed_.can_fail_over && !observed_.is_draining &&
+         record_time_ > std::max(watch_start_time_, observed_.contact_time) + timeout_ / 3 &&
+         observed_.now < record_time_ + timeout_;
+}
+
 TimePoint RoleMachine::get_silence_deadline() const {
-  const TimePoint proven_time = std::max(progress_time_, observed_.verified_contact_time);
+  const TimePoint proven_time = std::max({progress_time_, observed_.verified_contact_time, observed_.veto_time});
   const TimePoint activity_time =
       std::clamp(observed_.contact_time, proven_time, proven_time + kUnverifiedContactFactor * timeout_);
-  // Two nodes that reach only a slow store would otherwise depose each other before either has finished its takeover.
-  return activity_time + double_repeatedly(timeout_, lost_term_count_);
+  return activity_time + get_silence_timeout();
 }
 
 TakeoverReason RoleMachine::find_takeover_reason() const {
@@ -128,7 +150,7 @@ TakeoverReason RoleMachine::find_takeover_reason() const {
   }
   if (!observed_.can_fail_over) return kNone;
   // A primary that goes on writing the log refuses only this node.
-  if (observed_.exit_time && progress_time_ < *observed_.exit_time + timeout_ &&
+  if (observed_.exit_time && !observed_.is_exit_refuted && progress_time_ < *observed_.exit_time + timeout_ &&
       observed_.now - *observed_.exit_time >= timeout_ - kMaxDetectionTime) {
     return kExit;
   }
@@ -148,6 +170,12 @@ bool RoleMachine::is_primary_stalled() const {
 
 bool RoleMachine::outperforms_primary() const {
   if (!observed_.stall || !first_passed_trial_time_) return false;
+  // The store has left this node's requests unanswered too, and the primary may not have repeated its own since.
+  const Duration request_timeout = observed_.stall->is_background ? kMaxBackgroundRequestTimeout : kMaxRequestTimeout;
+  if (slow_trial_duration_ >= get_state_age() + kMinRequestTimeout &&
+      observed_.stall->last_time < slow_trial_end_time_ + request_timeout + timeout_) {
+    return false;
+  }
   const Duration lead = observed_.stall->last_time - std::max(observed_.stall->start_time, *first_passed_trial_time_);
   return is_primary_stalled() && lead >= kTrialLeadFactor * std::max(timeout_, get_state_age());
 }

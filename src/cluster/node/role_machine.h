@@ -1,6 +1,16 @@
 // The state machine that owns a node's role. It does no I/O and reads no clock: RoleDriver runs the step of the current
 // state, and reports the result and what the node observes. The machine affects availability only. A takeover is safe
 // at any time, because fencing depends on no timeout.
+//
+// A node takes over unasked only on evidence that it can do what the primary cannot:
+//
+//   Reason    The primary cannot                Evidence                          Refuted by
+//   kExit     accept connections                A closed stream, then a refusal   Another node's live stream
+//   kSilence  reach followers or serve writes   No heartbeat and no new segment   A veto
+//   kStall    finish some work in the store     Passed trials of the same size    The end of the stall
+//
+// Expiry advances the log although nobody may reach the primary. A node that sees only the log advance therefore
+// reports the partition, and a primary that could not veto pauses its expiry.
 #pragma once
 
 #include <optional>
@@ -62,11 +72,14 @@ struct RoleObservation {
   Term term = 0;               // Of the newest root.
   Term failed_term_count = 0;  // The terms after the last one with a checkpoint.
   uint64_t log_sequence = 0;
+  Position log_position = 0;
 
   // What this node has received from the primary of `term`.
   TimePoint contact_time = kDistantPast;
   TimePoint verified_contact_time = kDistantPast;
   std::optional<TimePoint> exit_time;
+  bool is_exit_refuted = false;
+  TimePoint veto_time = kDistantPast;
   bool is_primary_foreign = false;
   bool is_primary_stopping = false;
   std::optional<Stall> stall;
@@ -99,6 +112,10 @@ class RoleMachine {
   [[nodiscard]] bool has_lost_term() const { return lost_term_count_ > 0; }
   [[nodiscard]] bool is_takeover_planned() const;
   [[nodiscard]] bool should_request_suspension() const;
+  // True if only the log shows that the primary runs.
+  [[nodiscard]] bool should_report_partition() const;
+  // For how long the log has to stand still before a takeover.
+  [[nodiscard]] Duration get_silence_timeout() const;
   [[nodiscard]] bool should_abandon_claim() const { return !has_term_changed() && !has_takeover_reason(); }
 
  private:
@@ -112,6 +129,7 @@ class RoleMachine {
 
   static std::span<const Transition> list_transitions();
   void record_observation(const RoleObservation& observation);
+  void record_trial_duration();
 
   [[nodiscard]] Duration get_state_age() const { return observed_.now - entry_time_; }
   [[nodiscard]] TimePoint get_silence_deadline() const;
@@ -148,10 +166,15 @@ class RoleMachine {
   TimePoint entry_time_;
   RoleObservation observed_;
   Term initial_term_ = 0;
-  TimePoint progress_time_;  // When the term or the log last advanced, or this node could not have noticed that.
+  TimePoint watch_start_time_;          // When the term last advanced, or this node could not have noticed progress.
+  TimePoint progress_time_;             // That time, or when the log last advanced.
+  TimePoint record_time_;               // When the log last got a record, which vetoes and cuts lack.
   TimePoint busy_time_ = kDistantPast;  // When the node last had unanswered writes, or was not draining.
   uint64_t lost_term_count_ = 0;
   std::optional<TimePoint> first_passed_trial_time_;  // When the first of consecutive ones ended.
+  // Of the last trial that took long enough to have met an unanswered request.
+  Duration slow_trial_duration_{};
+  TimePoint slow_trial_end_time_ = kDistantPast;
 
   // Of the current attempt.
   TakeoverReason reason_ = TakeoverReason::kNone;

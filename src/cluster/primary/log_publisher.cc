@@ -171,15 +171,16 @@ Heartbeat LogPublisher::make_heartbeat() const {
   heartbeat.stored_sequence = stored_sequence_;
   heartbeat.stored_position = replica_.engine.get_stored_position();
   heartbeat.last_commit_ms = to_milliseconds(log_write_duration_);
-  if (writer_ == nullptr) {
-    heartbeat.commit_stall_ms = get_age_ms(progress_time_);
-  } else if (const std::optional<PendingLogWrite> write = writer_->get_oldest_write()) {
-    heartbeat.commit_stall_ms = get_age_ms(std::max(write->start_time, progress_time_));
-    heartbeat.commit_bytes = write->byte_count;
+  TimePoint stall_time = writer_ ? writer_->get_appender().find_stall_time().value_or(kNoDeadline) : progress_time_;
+  // A trial that wrote less than the stalled uploads would pass on a store that is slow for all nodes.
+  if (stall_time <= get_current_time()) heartbeat.commit_bytes = replica_.errors.get_log_upload_bytes();
+  if (const std::optional<PendingLogWrite> write = writer_ ? writer_->get_oldest_write() : std::nullopt) {
+    stall_time = std::min(stall_time, std::max(write->start_time, progress_time_));
+    heartbeat.commit_bytes = std::max<uint64_t>(heartbeat.commit_bytes, write->byte_count);
   }
-  if (const std::optional<TimePoint> time = writer_ ? writer_->get_appender().find_stall_time() : std::nullopt) {
-    heartbeat.commit_stall_ms = std::max(heartbeat.commit_stall_ms, get_age_ms(*time));
-  }
+  // A full store may have room for a trial, and has no more room for another primary.
+  stall_time = std::max(stall_time, replica_.errors.get_last_store_full_time());
+  heartbeat.commit_stall_ms = get_age_ms(std::min(stall_time, get_current_time()));
   if (const std::optional<UploadStall> stall = replica_.errors.find_upload_stall()) {
     heartbeat.checkpoint_stall_ms = get_age_ms(get_current_time() - stall->duration);
     heartbeat.checkpoint_bytes = stall->byte_count;

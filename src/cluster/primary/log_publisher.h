@@ -16,7 +16,7 @@ namespace fstore {
 // its heartbeats.
 //
 // Subscribers share one bounded buffer of recent batches. A slow subscriber costs a bounded send queue; once it falls
-// out of the buffer it sees a gap and catches up from the store.
+// out of the buffer it sees a gap, which it fills from the store while the stream goes on.
 class LogPublisher {
  public:
   LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term, const MembershipOptions& membership);
@@ -39,6 +39,8 @@ class LogPublisher {
   void record_log_write(Duration duration);
   // The store has the slots before `sequence`, whose batches have committed on log nodes.
   void record_stored_sequence(uint64_t sequence) { stored_sequence_ = sequence; }
+  [[nodiscard]] uint64_t get_stored_sequence() const { return stored_sequence_; }
+  [[nodiscard]] Heartbeat make_heartbeat() const;
   [[nodiscard]] TimePoint get_switchover_request_time() const { return switchover_request_time_; }
   void announce_suspended_writes(bool is_stopping);
 
@@ -84,7 +86,6 @@ class LogPublisher {
   Task<> send_heartbeats();
   Task<> send_roots();
   void discard_old_batches();
-  [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);
 
   Replica replica_;

@@ -35,7 +35,10 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
                  {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
       expirer_(replica, sequencer_, writer_,
-               [this] { return !is_suspended_ && !is_store_full() && !is_log_tail_full(); }),
+               [this] {
+                 return !is_suspended_ && get_current_time() >= expiry_resume_time_ && !is_store_full() &&
+                        !is_log_tail_full();
+               }),
       verifier_(replica.errors, *appender_, writer_, expirer_),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine, workers},

@@ -29,6 +29,8 @@ class Primary {
   Sequencer& get_sequencer() { return sequencer_; }
   // While clients' writes are suspended, it appends no records of its own for expired rows either.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  // Nor does it before `time`.
+  void pause_expiry_until(TimePoint time) { expiry_resume_time_ = time; }
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
@@ -66,6 +68,7 @@ class Primary {
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
   bool is_suspended_ = false;
+  TimePoint expiry_resume_time_ = kDistantPast;
   RowExpirer expirer_;
   TermVerifier verifier_;
   std::unique_ptr<Checkpointer> checkpointer_;

@@ -12,14 +12,6 @@ using std::chrono::milliseconds;
 constexpr size_t kMaxTrialBytes = 9 * kMiB;  // A full pack with its directory.
 // A shorter stall of a checkpoint must not hide a failing read.
 constexpr Duration kMinCheckpointStall = 3s;
-// A longer PUT of a notice has met an outage, and says nothing about the time that the veto takes.
-constexpr Duration kMaxNoticeDuration = 1500ms;
-
-// Named like a challenge, so that the garbage collector deletes it. Version 0.4.0 knows the key of kFollowers.
-std::string get_notice_key(LogSlot slot, Reachability reachability) {
-  return get_challenge_key(compute_hash(get_log_key(slot)) + static_cast<uint64_t>(reachability) -
-                           static_cast<uint64_t>(Reachability::kFollowers));
-}
 
 // `key` is in term 0, which has no other objects, and to which the same access rules and throttling apply. A larger
 // object than kMaxTrialBytes is written in parts.
@@ -69,25 +61,6 @@ Task<Status> run_trial(const Replica& replica, Log& log, StalledWork work, uint3
   co_await log.catch_up([&] { has_failed = true; });
   if (has_failed) co_return make_error(ErrorCode::kUnavailable, "a read of the log failed");
   co_return Status();
-}
-
-Task<> announce_takeover(ObjectStore& store, LogSlot slot, Reachability min_reachability) {
-  const TimePoint start_time = get_current_time();
-  std::vector<Future<Result<std::string>>> writes;
-  for (const Reachability reachability : {Reachability::kStore, Reachability::kClients, Reachability::kFollowers}) {
-    if (reachability < min_reachability) continue;
-    writes.push_back(store.put_object({.key = get_notice_key(slot, reachability),
-                                       .body = share_bytes("takeover notice"),
-                                       .priority = Priority::kControl}));
-  }
-  // A full store must not prevent the takeover.
-  for (Future<Result<std::string>>& write : writes) std::ignore = co_await write;
-  // The veto takes a poll, a GET and a PUT. The second interval is slack.
-  co_await sleep_for(2 * (kTakeoverNoticePollInterval + std::min(get_current_time() - start_time, kMaxNoticeDuration)));
-}
-
-Task<bool> should_veto_takeover(ObjectStore& store, LogSlot slot, Reachability reachability) {
-  co_return (co_await store.get_object({get_notice_key(slot, reachability), {}, Priority::kControl})).has_value();
 }
 
 }  // namespace fstore

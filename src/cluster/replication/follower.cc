@@ -47,9 +47,10 @@ Task<> Follower::fall_back_to_store() {
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
     // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
-    const bool is_usable =
-        snapshot && get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified &&
-        log_.has_reached_term(root->term) && snapshot->point.next_slot.sequence >= root->get_log_floor();
+    const bool is_usable = snapshot && get_primary_contact().is_connected &&
+                           verifier_.get_identity() == PrimaryIdentity::kVerified && !subscriber_.is_blocked() &&
+                           log_.has_reached_term(root->term) &&
+                           snapshot->point.next_slot.sequence >= root->get_log_floor();
     return is_usable ? std::min(snapshot->freshness.acknowledged.time, snapshot->freshness.servable.time)
                      : kDistantPast;
   };

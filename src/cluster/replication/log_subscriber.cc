@@ -13,6 +13,10 @@ namespace fstore {
 namespace {
 
 constexpr Duration kConnectTimeout = 1s;
+// For a primary that has accepted the last connection. It may delay a login by a second, as it does for guesses.
+constexpr Duration kLoginTimeout = 3s;
+// Below the rate at which the primary takes logins for guesses.
+constexpr Duration kRejectedReconnectDelay = 250ms;
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kReconnectDelay = 50ms;
 // A connection that fails within this time of a heartbeat was refused or reset, since all timeouts are longer.
@@ -20,7 +24,6 @@ constexpr Duration kMaxExitDelay = 500ms;
 // Each attempt makes the primary of another database write an object.
 constexpr Duration kMaxForeignReconnectDelay = 30s;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
-constexpr size_t kMaxPendingBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ Task<> LogSubscriber::run() {
       if (stream_ != nullptr && stream_->primary.accepts_message(SuccessorReport::kType))
         stream_->channel.send_message(encode_message(SuccessorReport{term}));
       connection.cancel_all();
+      applier_.reset_queue();
       contact_ = {term};
       verifier_.begin_term(term);
       if (is_unclaimed_standby(*root)) {
@@ -48,28 +52,29 @@ Task<> LogSubscriber::run() {
 
 Task<> LogSubscriber::follow_primary(std::string address) {
   Backoff foreign_backoff(2 * kReconnectDelay, kMaxForeignReconnectDelay);
+  Duration timeout = kConnectTimeout;
   for (Duration delay = kReconnectDelay;; co_await sleep_for(delay)) {
     const TimePoint start_time = get_current_time();
-    const Result<std::unique_ptr<Channel>> channel = co_await transport_.connect(address, start_time + kConnectTimeout);
+    const Result<std::unique_ptr<Channel>> channel = co_await transport_.connect(address, start_time + timeout);
     Status status = channel.map([](const auto& /*channel*/) {});
+    contact_.is_rejected = false;
     if (channel) status = co_await receive_stream(**channel);
-    if (const TimePoint now = get_current_time(); has_error_code(status, ErrorCode::kPermissionDenied)) {
+    contact_.is_rejected = has_error_code(status, ErrorCode::kPermissionDenied);
+    timeout = contact_.is_rejected || has_error_code(status, ErrorCode::kOverloaded) ? kLoginTimeout : kConnectTimeout;
+    if (const TimePoint now = get_current_time(); contact_.is_rejected) {
       contact_.rejection_time = now;
     } else if (!contact_.is_connected && !contact_.exit_time && now - contact_.heartbeat_time < kMaxExitDelay) {
       contact_.exit_time = now;
     }
     replica_.membership.observe_connection_failure();
-    // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
-    const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
-                                                      !replica_.adopter.check_overlay_capacity());
-    if (!is_lagging) verifier_.record_disconnection(status.error());
+    verifier_.record_disconnection(status.error());
     const bool is_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
     if (!is_foreign) foreign_backoff.reset();
-    delay = is_foreign ? foreign_backoff.take_delay(get_current_time()) : kReconnectDelay;
+    delay = contact_.is_rejected ? kRejectedReconnectDelay : kReconnectDelay;
+    if (is_foreign) delay = foreign_backoff.take_delay(get_current_time());
     if (std::exchange(contact_.is_connected, false)) {
-      if (!is_lagging) delay -= std::min(delay, get_current_time() - start_time);
-      spdlog::log(is_lagging ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}",
-                  address, status.error().message);
+      delay -= std::min(delay, get_current_time() - start_time);
+      spdlog::info("replication stream from {} ended: {}", address, status.error().message);
     } else if (failed_connection_count_++ % 200 == 0 || delay >= kMaxForeignReconnectDelay / 2) {
       spdlog::warn("no replication stream from {}: {}", address, status.error().message);
     }
@@ -96,25 +101,38 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary();
   channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
+  if (stream.primary.accepts_message(PositionRequest::kType)) {
+    stream.parallel_prover.emplace(log_, replica_.freshness, [this, &stream](const ProbeReply& reply) {
+      stream.is_verified ? handle_message(stream, reply) : apply_proof(stream, reply);
+    });
+  }
   stream.verification.spawn(verify_primary(stream));
-  // Before the verification, probes only keep the stream open.
-  stream.prober.spawn(replica_.freshness.send_probes([this, &stream](const Probe& probe) {
-    if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
-    const uint64_t deadline_ms = replica_.engine.get_expiry_clock().take_requested_deadline_ms();
-    if (probe.is_urgent && deadline_ms == 0 && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
-      return stream.channel.send_message(encode_message(PositionRequest{probe.send_time}));
-    }
-    stream.channel.send_message(
-        encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified, deadline_ms}));
-  }));
+  stream.prober.spawn(
+      replica_.freshness.send_probes([this, &stream](const Probe& probe) { send_probe(stream, probe); }));
   while (!stream.is_foreign) {
-    contact_.is_applying_segment = true;
-    FSTORE_CO_RETURN_IF_ERROR(co_await handle_bytes(stream, *bytes));
-    contact_.is_applying_segment = false;
+    FSTORE_CO_RETURN_IF_ERROR(handle_bytes(stream, std::move(*bytes)));
+    if (applier_.is_full()) {
+      contact_.is_applying_segment = true;
+      co_await applier_.wait_for_capacity();
+      contact_.is_applying_segment = false;
+    }
+    if (stream.is_verified) FSTORE_CO_RETURN_IF_ERROR(applier_.get_status());
     bytes = co_await channel.receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(bytes);
   }
   co_return make_error(ErrorCode::kUnavailable, "the node is the primary of another copy of this database");
+}
+
+// An unverified primary's proofs count only if the members confirm that it commits on the generation in this node's
+// root. The log then comes from the store. Its other probes only keep the stream open.
+void LogSubscriber::send_probe(Stream& stream, const Probe& probe) {
+  if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
+  const bool asks_members =
+      stream.is_verified ? probe.is_urgent : verifier_.get_identity() == PrimaryIdentity::kUnverified;
+  if (asks_members && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
+    return stream.channel.send_message(encode_message(PositionRequest{probe.send_time}));
+  }
+  stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
 }
 
 void LogSubscriber::request_switchover() {
@@ -129,6 +147,7 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
   });
   if (!is_same_store) co_return reject_primary(stream);
   stream.is_verified = true;
+  applier_.reset_queue();
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   const uint64_t next_sequence =
       snapshot ? snapshot->point.next_slot.sequence : replica_.roots.get_newest_root()->get_log_floor();
@@ -138,10 +157,6 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
   stream.membership->attach_coordinator([&channel = stream.channel](SharedBytes bytes) {
     if (channel.get_unsent_bytes() < kMaxUnsentBytes) channel.send_message(std::move(bytes));
   });
-  if (stream.primary.accepts_message(PositionRequest::kType)) {
-    stream.parallel_prover.emplace(log_, replica_.freshness,
-                                   [this, &stream](const ProbeReply& reply) { handle_message(stream, reply); });
-  }
   // A read that is waiting must not depend on a probe whose reply was ignored.
   replica_.freshness.request_proof(get_current_time());
 }
@@ -152,34 +167,18 @@ void LogSubscriber::reject_primary(Stream& stream) {
   contact_ = {contact_.term};
 }
 
-Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
-  const bool is_segment = has_object_type(*bytes, Segment::kType);
-  if (is_segment && stream.is_verified) {
-    stream.pending_bytes += bytes->size();
-    stream.pending_segments.push_back(bytes);
+Status LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
+  if (has_object_type(*bytes, Segment::kType)) {
+    if (!stream.is_verified) return {};
+    contact_.segment_time = get_current_time();
+    applier_.add_segment(std::move(bytes), stream.term);
+    return {};
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await apply_pending_segments(stream));
-  if (is_segment) co_return Status();
   if (has_object_type(*bytes, Root::kType)) {
-    if (!stream.is_verified) co_return Status();
-    co_return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
+    if (!stream.is_verified) return {};
+    return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
   }
-  co_return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
-}
-
-// A starting node receives the log while it loads the catalog.
-Task<Status> LogSubscriber::apply_pending_segments(Stream& stream) {
-  if (replica_.engine.get_snapshot() == nullptr || !log_.has_reached_term(stream.term)) {
-    if (stream.pending_bytes <= kMaxPendingBytes) co_return Status();
-    co_return make_error(ErrorCode::kPreconditionFailed, "the log before that of the stream is not applied");
-  }
-  stream.pending_bytes = 0;
-  for (SharedBytes& bytes : std::exchange(stream.pending_segments, {})) {
-    const Status status = co_await apply_committed_segment(replica_, std::move(bytes));
-    if (has_error_code(status, ErrorCode::kPreconditionFailed)) record_rare_branch("gap in the replication stream");
-    FSTORE_CO_RETURN_IF_ERROR(status);
-  }
-  co_return Status();
+  return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.
@@ -217,6 +216,10 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   replica_.freshness.record_confirmation(contact_.answered_probe_time);
   contact_.sent_position = reply.sent_position;
   log_.note_started_term(stream.term);
+  apply_proof(stream, reply);
+}
+
+void LogSubscriber::apply_proof(const Stream& stream, const ProbeReply& reply) {
   if (!log_.has_reached_term(stream.term)) return;
   // After an accepted loss of log nodes, this node may have applied batches that the new term lacks.
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();

@@ -5,6 +5,7 @@
 #include "cluster/replication/log.h"
 #include "cluster/replication/parallel_prover.h"
 #include "cluster/replication/primary_verifier.h"
+#include "cluster/replication/stream_applier.h"
 #include "cluster/replication/subscriber_info.h"
 #include "runtime/net/transport.h"
 
@@ -17,7 +18,9 @@ struct PrimaryContact {
   TimePoint heartbeat_time = kDistantPast;
   TimePoint confirmed_heartbeat_time = kDistantPast;  // Leaves out those of a primary whose identity is unknown.
   Heartbeat heartbeat;
-  bool is_applying_segment = false;         // Later heartbeats wait meanwhile.
+  TimePoint segment_time = kDistantPast;    // A primary drops heartbeats while segments fill its send queue.
+  bool is_applying_segment = false;         // The stream is not read meanwhile, so heartbeats wait.
+  bool is_rejected = false;                 // The last finished attempt to connect ended at `rejection_time`.
   TimePoint rejection_time = kDistantPast;  // When it answered, but credentials or TLS failed.
   std::optional<TimePoint> exit_time;       // When it had closed a live stream, and refused the next connection.
   TimePoint suspension_time = kDistantPast;
@@ -37,6 +40,8 @@ class LogSubscriber {
   // Requires that a root has been seen.
   Task<> run();
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
+  // True if the stream cannot advance the log until the store has.
+  [[nodiscard]] bool is_blocked() const { return applier_.is_blocked(); }
   // Does nothing without a stream from a verified primary.
   void request_switchover();
 
@@ -51,11 +56,9 @@ class LogSubscriber {
     Term term = 0;  // From its heartbeats, the first of which precedes the verification.
     bool is_verified = false;
     bool is_foreign = false;
-    std::vector<SharedBytes> pending_segments;
-    size_t pending_bytes = 0;
     std::optional<Promise<ChallengeResponse>> challenge_response;
     std::unique_ptr<CoordinatorClient, DetachCoordinator> membership;  // Set once it is verified.
-    std::optional<ParallelProver> parallel_prover;  // Set once it is verified, if the primary supports it.
+    std::optional<ParallelProver> parallel_prover;                     // Set if the primary supports it.
     TaskGroup verification;
     TaskGroup prober;
   };
@@ -64,8 +67,9 @@ class LogSubscriber {
   Task<Status> receive_stream(Channel& channel);
   Task<> verify_primary(Stream& stream);
   void reject_primary(Stream& stream);
-  Task<Status> handle_bytes(Stream& stream, SharedBytes bytes);
-  Task<Status> apply_pending_segments(Stream& stream);
+  void send_probe(Stream& stream, const Probe& probe);
+  Status handle_bytes(Stream& stream, SharedBytes bytes);
+  void apply_proof(const Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   static void handle_message(Stream& stream, const PositionReply& reply);
@@ -83,6 +87,7 @@ class LogSubscriber {
   PrimaryContact contact_;
   uint64_t failed_connection_count_ = 0;
   Stream* stream_ = nullptr;
+  StreamApplier applier_{replica_, log_};  // It outlasts a stream, whose last segments a read may be waiting for.
 };
 
 // True if a node of this database or of a copy, at the address that `root` names, sends a heartbeat within `timeout`.

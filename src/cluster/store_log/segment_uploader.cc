@@ -1,5 +1,7 @@
 #include "cluster/store_log/segment_uploader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/format/object_keys.h"
@@ -20,6 +22,9 @@ SegmentUploader::Upload SegmentUploader::upload_segment(SegmentHeader header, Se
 
 Task<bool> SegmentUploader::store_segment(LogSlot slot, SharedBytes bytes) {
   const std::string key = get_log_key(slot);
+  std::atomic<size_t>& upload_bytes = errors_.get_log_upload_bytes();
+  upload_bytes += bytes->size();
+  const absl::Cleanup end_upload = [&upload_bytes, byte_count = bytes->size()] { upload_bytes -= byte_count; };
   for (Backoff backoff;; co_await backoff.sleep()) {
     const Result<std::string> etag = co_await create_log_object(store_, slot, bytes);
     if (etag) break;

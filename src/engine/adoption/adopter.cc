@@ -70,6 +70,11 @@ bool Adopter::is_overlay_over_limit() const {
   return snapshot && snapshot->get_overlay_bytes() > 2 * overlay_limit_bytes_;
 }
 
+size_t Adopter::get_free_overlay_bytes() const {
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  return 2 * overlay_limit_bytes_ - (snapshot ? std::min(snapshot->get_overlay_bytes(), 2 * overlay_limit_bytes_) : 0);
+}
+
 Status Adopter::check_overlay_capacity() const {
   if (!is_overlay_over_limit()) return {};
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();

@@ -29,6 +29,8 @@ class Adopter {
 
   // Thread-safe.
   [[nodiscard]] bool is_overlay_over_limit() const;
+  // Thread-safe. By how much the overlay may grow until then.
+  [[nodiscard]] size_t get_free_overlay_bytes() const;
   // Thread-safe. Fails while the overlay is over its limit and only adoption can shrink it; log application then
   // pauses. The primary bounds the log after the newest checkpoint, so that part is always accepted.
   [[nodiscard]] Status check_overlay_capacity() const;

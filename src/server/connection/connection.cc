@@ -69,7 +69,9 @@ bool Connection::try_resume() {
          (state == State::kParked && state_.compare_exchange_strong(state, State::kActive, std::memory_order_relaxed));
 }
 
-bool Connection::can_park() const { return !rejection_timer_ && !is_in_round_ && !has_peer_shut_down_ && session_.is_movable(); }
+bool Connection::can_park() const {
+  return !rejection_timer_ && !is_in_round_ && !has_peer_shut_down_ && session_.is_movable();
+}
 
 void Connection::drain() {
   if (!try_resume()) return;
@@ -99,7 +101,8 @@ bool Connection::receive_requests() {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
     if (std::exchange(awaits_replicate_, false)) [[unlikely]] {
-      if (std::string_view(round_.get_receive_buffer().data(), transfer.byte_count).find(kReplicateCommand) == std::string_view::npos) {
+      if (std::string_view(round_.get_receive_buffer().data(), transfer.byte_count).find(kReplicateCommand) ==
+          std::string_view::npos) {
         reject_connection();
         return false;
       }
@@ -153,7 +156,8 @@ void Connection::synchronize_with_session() {
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
   watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
-  session_.request_move(!rejection_timer_ && migration_budget_.should_move_backlog(work_) && !is_in_round_ && !has_peer_shut_down_);
+  session_.request_move(!rejection_timer_ && migration_budget_.should_move_backlog(work_) && !is_in_round_ &&
+                        !has_peer_shut_down_);
   if (session_.can_stop_execution()) {
     session_.stop_execution();  // The budget has room, so the owner takes the socket.
   } else if (!can_park()) {

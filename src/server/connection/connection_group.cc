@@ -100,7 +100,8 @@ void ConnectionGroup::adopt_connection(Handover handover) {
   const int descriptor = handover.socket.get_descriptor();
   ConnectionGroup* previous_group = handover.previous_group;
   if (previous_group != nullptr) previous_group->loop_.remove_descriptor(descriptor);
-  auto owned_connection = std::make_unique<Connection>(environment_, std::move(handover.socket), handover.previous, handover.is_reserved);
+  auto owned_connection =
+      std::make_unique<Connection>(environment_, std::move(handover.socket), handover.previous, handover.is_reserved);
   Connection& connection = *owned_connection;
   connections_.emplace(&connection, std::move(owned_connection));
   {

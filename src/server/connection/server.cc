@@ -35,7 +35,9 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
           [this] { return balancer_.get_connection_count(); },
           [this](size_t index, Socket socket) { balancer_.add_accepted_connection(index, std::move(socket)); },
           &context_.clients.get_anonymous_connections(),
- [this](size_t index, Socket socket) { balancer_.add_connection(index, std::move(socket), /*is_reserved=*/true); }});
+          [this](size_t index, Socket socket) {
+            balancer_.add_connection(index, std::move(socket), /*is_reserved=*/true);
+          }});
   const Executor::Scope scope(control_loop);
   tasks_.spawn(supervise_readers());
 }

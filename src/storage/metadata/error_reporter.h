@@ -65,6 +65,8 @@ class ErrorReporter {
   }
   // Of the oldest pending upload. Time for which the store was full does not count.
   [[nodiscard]] std::optional<UploadStall> find_upload_stall() const;
+  // The size of the log segments whose upload, with all its retries, has started and not ended.
+  std::atomic<size_t>& get_log_upload_bytes() { return log_upload_bytes_; }
   [[nodiscard]] Future<Error> get_fatal_error() const { return fatal_error_.get_future(); }
 
  private:
@@ -76,6 +78,7 @@ class ErrorReporter {
   TimePoint last_log_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   std::atomic<KeyNamespace> key_namespace_;
   std::atomic<TimePoint> last_store_full_time_ = kDistantPast;
+  std::atomic<size_t> log_upload_bytes_ = 0;
   std::list<const PendingUpload*> pending_uploads_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
   TimePoint last_upload_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   Promise<Error> fatal_error_;  // Set under mutex_, so that it is set once. Its future needs no lock.

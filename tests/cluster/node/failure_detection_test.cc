@@ -213,6 +213,41 @@ TEST_F(FailureDetectionTest, PartitionCausesNoTakeoverWhilePrimaryWrites) {
   EXPECT_EQ(read_row(1, "k"), R"("59")");
 }
 
+class ExpiringRowsTest : public FailureDetectionTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    for (int index = 1; index <= 600; ++index) {
+      send_command(0, {"SET", fmt::format("session:{}", index), "user", "PX", std::to_string(200 * index)});
+    }
+    run_for(2s);
+  }
+};
+
+TEST_F(ExpiringRowsTest, PrimaryThatNobodyReachesIsReplaced) {
+  get_cluster().isolate_node(0);
+  EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 4s));
+  run_for(60s);
+  EXPECT_EQ(read_stored_root().term, 2);
+}
+
+TEST_F(ExpiringRowsTest, PrimaryThatAFollowerReachesStaysAndGoesOnExpiring) {
+  get_cluster().isolate_node(1);
+  run_for(60s);
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_EQ(get_branch_count("expiry paused for a takeover"), 0);
+}
+
+TEST_F(ExpiringRowsTest, CandidateThatCannotClaimTheTermOnlyDelaysExpiry) {
+  inject_fault(1, StoreOperation::kPut, kRootKey, StoreFault::kFailRequest);
+  get_cluster().isolate_node(0);
+  for (int round = 0; round < 10; ++round) {
+    const Position position = get_snapshot(0)->point.position;
+    run_for(6s);
+    EXPECT_GT(get_snapshot(0)->point.position, position);
+  }
+}
+
 TEST_F(FailureDetectionTest, PartitionOfIdleClusterDoesNotFlap) {
   get_cluster().isolate_node(1);
   run_for(30s);

@@ -133,6 +133,23 @@ TEST_F(QuorumLogTest, StoresAFewSegmentsASecondAndEachWriteWithinASecond) {
   EXPECT_TRUE(run_until([&] { return get_engine(2).get_stored_position() >= position; }, 1s));
 }
 
+TEST_F(QuorumLogTest, PartitionedFollowerDoesNotDeposeAPrimaryWhoseUploadIsSlow) {
+  get_cluster().get_network().block_link(get_node(0).get_address(), get_node(1).get_address());
+  write_rows(300);
+  inject_fault(0, kPut, "log/", kHoldRequest);
+  write_rows(800);
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 15s)) << "the upload never ends";
+  expect_all_rows(1);
+}
+
+TEST_F(QuorumLogTest, FullStoreWithRoomForTrialsCausesNoTakeover) {
+  get_store(0).add_fault_rule({kPut, std::string(kFirstTermLog), kFailRequest, ErrorCode::kStoreFull});
+  write_rows(1);
+  run_for(2min);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
 TEST_F(QuorumLogTest, TakeoverRecoversWritesThatTheStoreLacks) {
   write_unstored_rows();
   get_node(0).crash();

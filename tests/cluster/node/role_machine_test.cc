@@ -100,6 +100,44 @@ TEST_F(RoleMachineTest, AdvancingLogVetoesTakeoverFromSilentPrimary) {
   EXPECT_EQ(send_event(kStepSucceeded), kFollowing);
 }
 
+TEST_F(RoleMachineTest, VetoPostponesTakeoverAlthoughTheLogStandsStill) {
+  receives_heartbeats_ = false;
+  ASSERT_EQ(run_for(2s), kPreparing);
+  observation_.veto_time = observation_.now;
+  EXPECT_EQ(send_event(kStepSucceeded), kFollowing);
+  ASSERT_EQ(run_for(1s), kPreparing);
+  EXPECT_EQ(send_event(kStepSucceeded), kClaiming);
+}
+
+TEST_F(RoleMachineTest, RefutedExitCountsAsSilence) {
+  receives_heartbeats_ = false;
+  observation_.exit_time = observation_.now;
+  ASSERT_EQ(send_event(kTick), kPreparing);
+  observation_.is_exit_refuted = true;
+  EXPECT_EQ(send_event(kStepSucceeded), kFollowing);
+  ASSERT_EQ(run_for(1s), kPreparing);
+  EXPECT_EQ(machine_.get_takeover_reason(), kSilence);
+}
+
+TEST_F(RoleMachineTest, PartitionIsReportedOnlyWhileTheLogAdvancesWithoutHeartbeats) {
+  const auto is_reported_after_segments = [this] {
+    for (int count = 0; count < 10; ++count, run_for(100ms)) observation_.log_position = ++observation_.log_sequence;
+    return machine_.should_report_partition();
+  };
+  EXPECT_FALSE(is_reported_after_segments());
+  receives_heartbeats_ = false;
+  EXPECT_TRUE(is_reported_after_segments());
+  run_for(1s);
+  EXPECT_FALSE(machine_.should_report_partition());
+}
+
+TEST_F(RoleMachineTest, StallHasToOutlastTheRequestTimeoutIfATrialWasUnansweredToo) {
+  observation_.stall = {observation_.now, observation_.now};
+  run_for(5500ms);
+  ASSERT_EQ(send_event(kStepSucceeded), kComparing);
+  EXPECT_EQ(pass_trials(250ms), 11s);
+}
+
 TEST_F(RoleMachineTest, OwnPauseIsNoSilence) {
   observation_.now += 30s;
   EXPECT_EQ(send_event(kTick), kFollowing);

@@ -1,0 +1,13 @@
+# A primary at `--max-clients` refused its followers
+
+**Found by** an independent tester (a model) of limits.
+
+**Symptom.** With log nodes, a restarted follower answered `LOADING` until a client of the primary left.
+
+**Cause.** The listener rejected a connection before it could tell a client from a node, although streams do not count toward the limit.
+
+**Fix.** It accepts 64 further connections, and rejects each unless its first input has `REPLICATE`. Peeking in the listener would not work with TLS.
+
+**Cost.** A rejected client gets its error after its first command, or after 0.25 s, and takes a TLS handshake first. Routers and tools are still rejected like clients.
+
+**Test.** `test_follower_subscribes_to_a_primary_at_max_clients` in `tests/faults/test_stream_gaps.py`.
