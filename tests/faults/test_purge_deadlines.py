@@ -1,6 +1,7 @@
 """The stored deadline of a purge, with later writes, a longer window, a full store and a damaged object."""
 
 import json
+import os
 import re
 import time
 from datetime import datetime
@@ -78,22 +79,33 @@ def test_versions_only_is_incomplete_after_a_false_not_found(cluster):
     assert "the history may hold purged rows" in run_command(cluster, "purge", versions_only=True).stdout
 
 
-def test_purge_that_a_repair_has_undone_must_be_repeated(cluster):
+def purge_and_repair(cluster):
+    """The repair continues from a checkpoint before the purge. The history is then discarded."""
     primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
     client = primary.connect()
-    write_tables(client, {b"acme:cards": {b"1": MARKER, b"2": b"other"}, b"globex:cards": {b"1": b"other"}})
+    rows = {b"row%d" % index: os.urandom(100) for index in range(5000)}  # So one deletion causes no merge.
+    write_tables(client, {b"acme:cards": {b"1": MARKER} | rows, b"globex:cards": {b"1": b"other"}})
     keep_checkpoint(cluster)
+    old_keys = set(cluster.store.list_objects("checkpoints/"))
     client.write("ROW.DEL", "acme:cards", "1")
     run_successfully(cluster, "purge", prefix="acme:")
     primary.kill()
-    cluster.store.delete_object(max(key for key in cluster.store.list_objects("checkpoints/") if "catalog" in key))
-    for key in sorted(key for key in cluster.store.list_objects("checkpoints/") if "catalog" not in key)[-1:]:
+    for key in set(cluster.store.list_objects("checkpoints/")) - old_keys:
         cluster.store.delete_object(key)
     assert "1 later purges" in run_successfully(cluster, "repair", apply=True)
     primary.restart()
     primary.wait_until_primary()
     run_successfully(cluster, "history", keep="0")
 
+
+@pytest.mark.xfail(reason="the rows stay until the operator repeats a purge that a repair has undone")
+def test_repair_does_not_undo_a_purge(cluster):
+    purge_and_repair(cluster)
+    wait_until(lambda: is_row_erased(cluster), "the row is erased", 8)
+
+
+def test_purge_that_a_repair_has_undone_must_be_repeated(cluster):
+    purge_and_repair(cluster)
     for options in [{"versions_only": True}, {"prefix": "globex:"}]:
         result = run_command(cluster, "purge", **options)
         assert (result.returncode, "fstore repair has undone" in result.stdout) == (3, True), result
