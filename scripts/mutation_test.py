@@ -158,8 +158,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "quorum-trimmed-batches": [
         Edit(
             "cluster/quorum_log/generation_recovery.cc",
-            "std::max(max_count, co_await count)",
-            "std::min(max_count, co_await count)",
+            "if (state.first_index <= next_index_) continue;",
+            "if (state.first_index <= UINT64_MAX) continue;",
         )
     ],
     "quorum-root-backup": [Edit(SWITCHES, "backup_.spawn(back_up_root(root));", "")],
@@ -330,9 +330,11 @@ TRANSMITTED_CONDITION = "stays_open || (!is_logged_out && request.end_offset <= 
 ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-after": [Edit(READS, "std::max(options.after.value_or(0), min_position)", "options.after.value_or(0)")],
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return take_number(text, '=');", "return {};")],
-    "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
+    "router-write-position": [
+        Edit(WRITES, "session_.position.record_reply(position,", "session_.position.record_reply(0,")
+    ],
     "router-tenant-position": [Edit(READS, "positions.get_position(request.tenants)", "0")],
-    "router-copy-token": [Edit(READS, "options.token = options.after.value_or(0);", "options.token = 0;")],
+    "router-copy-token": [Edit(READS, "options.token = token;", "options.token = 0;")],
     "router-reply-order": [Edit(READS, "return *request.position >= get_min_position(request) &&", "return")],
     "router-barrier": [Edit(READS, " || (!has_delivered_read_ && !options.after)", "")],
     "router-barrier-until-delivery": [

@@ -9,6 +9,7 @@ from harness.client import Client
 from harness.cluster import Cluster, format_options
 from harness.process import Process, run_program
 from harness.store import format_store_url
+from harness.waiting import wait_until
 
 Tables = dict[bytes, dict[bytes, bytes]]
 
@@ -48,10 +49,17 @@ def read_objects(cluster: Cluster) -> dict[str, bytes]:
 
 def replace_objects(cluster: Cluster, objects: dict[str, bytes]) -> None:
     """Rolls the store back to the result of read_objects()."""
-    for key in cluster.store.list_objects():
-        cluster.store.delete_object(key)
-    for key, body in objects.items():
-        cluster.store.put_object(key, body)
+
+    def try_replace_objects() -> bool:
+        for key in cluster.store.list_objects():
+            cluster.store.delete_object(key)
+        for key, body in objects.items():
+            cluster.store.put_object(key, body)
+        # The store may have completed a PUT of a killed process meanwhile.
+        has_same_keys = cluster.store.list_objects().keys() == objects.keys()
+        return has_same_keys and cluster.store.find_object("root") == objects.get("root")
+
+    wait_until(try_replace_objects, "the store has only the replaced objects")
 
 
 def read_tables(client: Client, prefix: str = "") -> Tables:

@@ -22,7 +22,7 @@ class FollowerTest : public ClusterFixture {
     restart_node(1);
     get_node(1).crash();
     // It also waits once for the nodes that it cannot reach.
-    return (get_time() - start_time - kTailQueryTimeout) / kLatency;
+    return (get_time() - start_time - kTailQueryTimeout - kStartingNodeQueryDelay) / kLatency;
   }
 };
 
@@ -81,6 +81,7 @@ TEST_F(FollowerTest, PausePastRetentionNeverYieldsOtherData) {
   EXPECT_EQ(run_read(1, {"ROW.GET", "t", make_key(0), "AFTER", "0"}), "UNAVAILABLE");
   EXPECT_EQ(run_read(1, {"TABLE.LIST", "AFTER", "0", "MAXSTALE", "1000"}), "STALE");
   remove_faults(1);
+  run_for(kStartingNodeQueryDelay);  // It has reached no primary, so it waits once for the other nodes.
   EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
 }
 
@@ -98,6 +99,7 @@ TEST_F(FollowerTest, KeepsUpWhenItsStartingCheckpointIsCollectedDuringStart) {
   ASSERT_THAT(list_keys(get_manifest_key({1, 1})), IsEmpty());
   remove_faults(1);
   ASSERT_TRUE(run_until([&] { return get_node(1).is_serving(); }));
+  run_for(kStartingNodeQueryDelay);  // It has reached no primary, so it waits once for the other nodes.
   for (const std::string value : {"a", "b", "c"}) {
     put_row("k", value);
     EXPECT_EQ(read_row(1, "k"), '"' + value + '"');

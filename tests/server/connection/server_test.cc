@@ -10,8 +10,8 @@
 namespace fstore {
 namespace {
 
+using testing::EndsWith;
 using testing::HasSubstr;
-using testing::StartsWith;
 
 constexpr Duration kTimeout = 60s;
 
@@ -207,7 +207,7 @@ Task<> check_replication_channel(ServerTest& test) {
   co_await test.server->drain(get_current_time() + kTimeout);
   EXPECT_THAT(
       (co_await transport.connect(test.address, ChannelKind::kLog, get_current_time() + kTimeout)).error().message,
-      StartsWith("cannot connect"));
+      EndsWith("cannot connect: Connection refused"));
 }
 
 TEST_F(ServerTest, ReplicateTurnsTheConnectionIntoAChannel) {
