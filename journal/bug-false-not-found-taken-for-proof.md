@@ -12,6 +12,7 @@ Besides the reported reads, a search for `kNotFound` found these:
 | Read | Effect of a false reply, from the code |
 | --- | --- |
 | Manifests and catalog shards | A tool ended, or a root was refused as outdated. |
+| The root, for 3 s | A running node exited. This one has a test. |
 | The next manifest, on a full store | History inside the window could be deleted. |
 | The first segment of a kept checkpoint | Thinning ended for that term. |
 | The held pack list | An aborted import's packs were held for a window. |
@@ -26,4 +27,4 @@ Confirming in the S3 client was rejected: the log's readers poll absent slots, a
 
 **Cost.** One listing for each of these reads of an absent object. `fstore primary` takes 3 s longer to refuse a store without read-after-write consistency.
 
-**Tests.** `tests/faults/test_false_not_found.py` for the reported cases, and `ConfirmedReadTest`. The reads in the table have no tests of their own.
+**Tests.** `tests/faults/test_false_not_found.py` for the reported cases, and `ConfirmedReadTest`. The other reads in the table have no tests of their own.

@@ -1,7 +1,10 @@
 """A GET that wrongly answers "not found" ends no node or tool, and disables nothing."""
 
+import time
+
 import pytest
 
+from harness.scenario import call_until_answered
 from harness.transfer import generate_tables, read_tables, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
 
@@ -33,6 +36,17 @@ def test_follower_starts_after_false_replies_for_the_root(cluster, fault):
     cluster.page_store.set_faults(fault | {"key_contains": "/root"})
     cluster.start_follower()
     cluster.page_store.wait_for_injections(fault["count"])
+
+
+def test_running_primary_outlasts_false_replies_for_the_root(cluster):
+    primary = cluster.start_primary()
+    cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": "/root"})
+    end_time = time.monotonic() + 6  # A node takes about 3 s to conclude that its root was deleted.
+    primary.connect().send("TABLE.CREATE", "first")
+    wait_until(lambda: time.monotonic() > end_time and cluster.page_store.get_injection_count() > 24, "GETs fail")
+    cluster.page_store.set_faults()
+    assert primary.is_running(), primary.read_log()
+    call_until_answered(primary, "TABLE.CREATE", "second")
 
 
 @pytest.mark.parametrize("count", [1, 2])

@@ -12,6 +12,7 @@
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore::copy {
 namespace {
@@ -115,15 +116,8 @@ Task<Status> StandbyStore::claim_prefix(Root source_root) {
   co_return Status();
 }
 
-// One "not found" may be false, so a listing must confirm it.
 Task<Result<StoredObject>> StandbyStore::read_root_object() {
-  Result<StoredObject> stored = co_await store_.get_object({std::string(kRootKey), {}, Priority::kControl});
-  if (!has_error_code(stored, ErrorCode::kNotFound)) co_return stored;
-  const Result<std::optional<std::string>> key =
-      co_await find_first_key(store_, {.start_after = std::string(kRootKey.substr(0, kRootKey.size() - 1))});
-  FSTORE_CO_RETURN_IF_ERROR(key);
-  if (*key == kRootKey) co_return make_error(ErrorCode::kUnavailable, "{}", stored.error().message);
-  co_return co_await store_.get_object({std::string(kRootKey), {}, Priority::kControl});
+  return get_object_or_confirm_absence(store_, {std::string(kRootKey), {}, Priority::kControl});
 }
 
 Task<Status> StandbyStore::check_root_backups() {

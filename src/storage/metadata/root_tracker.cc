@@ -126,6 +126,14 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
     }
     co_await backoff.sleep();
   }
+  if (known && has_error_code(root, ErrorCode::kNotFound)) {
+    // A root that the store lists was not deleted, unless a placeholder has replaced it.
+    const Result<StoredObject> object =
+        co_await get_object_or_confirm_absence(store_, {std::string(kRootKey), {}, Priority::kControl});
+    if (!has_error_code(object, ErrorCode::kNotFound) && !(object && decode_object<CopyClaim>(*object->body))) {
+      co_return make_error(ErrorCode::kUnavailable, "{}", root.error().message);
+    }
+  }
   if (const Status status = known ? check_root_succession(*known, root) : Status(); !status) {
     errors_.report_fatal_error(status.error());
     co_return tl::unexpected(status.error());
