@@ -15,4 +15,7 @@ Creating the object with the database would save the listing, but not for existi
 
 **Cost.** Until a database's first purge, a node whose consumers read changes from before its checkpoint makes up to two listings a second. While the object is damaged, each node that starts expires the cursors that are behind.
 
+**Review.** An independent tester (a model) truncated the object after each of two purges. Both versions had one ETag, so the node kept the first position. It now compares the modification time too.
+If the store loses the object altogether, a node that has not read it still returns the purged rows. That needs a second record of the purge, and is open.
+
 **Test.** `tests/faults/test_purged_changes.py`.

@@ -1,5 +1,7 @@
 """The feed returns no purged row when the store misreports or damages the object `purges`."""
 
+import time
+
 import pytest
 
 from harness.client import ErrorReply, get_error_code
@@ -46,3 +48,21 @@ def test_next_purge_replaces_the_damaged_object(cluster, cursor):
     run_successfully(cluster, "purge", prefix="globex:")
     assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
     run_successfully(cluster, "inspect", verify=True)
+
+
+def test_object_is_truncated_after_each_purge(cluster, cursor):
+    [key], writer = cluster.store.list_objects("purges"), cluster.nodes[0].connect()
+    cluster.store.put_object(key, b"")
+    assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
+    later_cursor = writer.write("ROW.PUT", "acme:customers", "8", "personal data") - 1
+    writer.write("ROW.DEL", "acme:customers", "8")
+    run_successfully(cluster, "purge", prefix="acme:")
+    cluster.store.put_object(key, b"")
+    time.sleep(1.5)  # The feed hides changes from a second after a purge.
+    assert get_error_code(read_changes(cluster, later_cursor)) == "EXPIRED"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no other object records that a purge has happened", strict=True)
+def test_lost_object(cluster, cursor):
+    cluster.store.delete_object(*cluster.store.list_objects("purges"))
+    assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"

@@ -53,7 +53,7 @@ Task<> PurgeCheck::read_purges() {
   if (has_error_code(purges, ErrorCode::kCorrupt)) {
     purges = co_await replace_damaged_purges();
   } else if (purges) {
-    damaged_etag_.reset();
+    damaged_version_.reset();
   }
   read_status_ = purges.map([&](const PurgeDeadlines& stored) {
     purges_ = stored;
@@ -68,10 +68,15 @@ Task<Result<PurgeDeadlines>> PurgeCheck::replace_damaged_purges() {
   const Result<std::string> etag =
       co_await read_damaged_object_etag(store_, std::string(kPurgeDeadlinesKey), is_intact);
   FSTORE_CO_RETURN_IF_ERROR(etag);
-  if (*etag == damaged_etag_) co_return purges_;
+  // A later version can be damaged to the same bytes.
+  const Result<StoredObject> stored =
+      co_await store_.get_object({std::string(kPurgeDeadlinesKey), {}, Priority::kRead});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  std::string version = fmt::format("{} {}", *etag, stored->modification_time_ms.value_or(0));
+  if (version == damaged_version_) co_return purges_;
   const Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kRead});
   FSTORE_CO_RETURN_IF_ERROR(root);
-  damaged_etag_ = *etag;
+  damaged_version_ = std::move(version);
   spdlog::warn(
       "object '{}' is damaged, so the feed takes all changes up to position {} for purged; the next fstore purge "
       "replaces it",

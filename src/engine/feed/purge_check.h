@@ -29,9 +29,9 @@ class PurgeCheck {
 
   ObjectStore& store_;
   PurgeDeadlines purges_;
-  std::optional<std::string> damaged_etag_;  // Of the object that `purges_` replaces.
-  Status read_status_;                       // Of the last read.
-  TimePoint read_time_ = kDistantPast;       // When the last successful read started.
+  std::optional<std::string> damaged_version_;  // The ETag and time of the object that `purges_` replaces.
+  Status read_status_;                          // Of the last read.
+  TimePoint read_time_ = kDistantPast;          // When the last successful read started.
   Signal read_finished_;
   TaskGroup read_task_;
 };
