@@ -21,3 +21,13 @@ def wait_until(get_value: Callable[[], T | None], description: str, timeout_s: f
         if time.monotonic() > deadline:
             raise AssertionError(f"timed out after {timeout_s:g} s waiting until {description}") from last_error
         time.sleep(0.05)
+
+
+def poll_until(predicate: Callable[[], object], timeout_s: float) -> bool:
+    """Returns False if `predicate` has not held within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
