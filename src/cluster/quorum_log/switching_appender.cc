@@ -9,6 +9,7 @@
 #include "runtime/base/coverage.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/root_backup.h"
+#include "storage/metadata/store_challenge.h"
 
 namespace fstore {
 namespace {
@@ -42,10 +43,10 @@ constexpr Duration kDeletionInterval = 5s;
 constexpr Duration kErasureTimeout = 10s;
 constexpr Duration kStatusInterval = 100ms;
 
-Task<Result<StoredRoot>> read_root_in_time(RootTracker& roots) {
+Task<Result<StoredRoot>> read_root_in_time(RootTracker& roots, Duration timeout) {
   TaskGroup tasks;
   Future<Result<StoredRoot>> root = tasks.spawn(roots.read_root());
-  co_await root.wait_until_ready(get_current_time() + kStoreTimeout);
+  co_await root.wait_until_ready(get_current_time() + timeout);
   if (!root.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while reading the root");
   co_return root.take_value();
 }
@@ -154,7 +155,7 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
     const TimePoint deadline = get_current_time() + (has_quorum ? kQuorumTimeout : kUrgentDescribeTimeout);
     if (co_await confirm_generations(deadline)) co_return true;
   }
-  const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots);
+  const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots, get_store_timeout());
   FSTORE_CO_RETURN_IF_ERROR(stored);
   const LogGeneration& generation = stored->root.generation;
   if (stored->root.term != next_slot_.term) co_return false;
@@ -271,11 +272,19 @@ Task<> SwitchingAppender::try_switch() {
   ++attempt_nonce_;
 }
 
+Duration SwitchingAppender::get_store_timeout() const { return kStoreTimeout + 2 * root_read_duration_; }
+
+// A switch needs a GET and a PUT, and a store may fail only one of the two. A slow PUT is no failure.
 Task<bool> SwitchingAppender::is_store_working() {
-  if (!co_await read_root_in_time(replica_.roots) || is_deposed()) co_return false;
+  const TimePoint start_time = get_current_time();
+  TaskGroup tasks;
+  Future<Result<Challenge>> write = tasks.spawn(write_challenge(replica_.store, attempt_nonce_));
+  if (!co_await read_root_in_time(replica_.roots, get_store_timeout()) || !co_await write || is_deposed())
+    co_return false;
   if (!generation_appender_) co_return true;
   const TimePoint now = get_current_time();
-  co_return now - generation_appender_->get_archiver().find_stall_time().value_or(now) < kStoreTimeout;
+  const Duration stall_duration = now - generation_appender_->get_archiver().find_stall_time().value_or(now);
+  co_return stall_duration < kStoreTimeout + std::min(2 * (now - start_time), kArchiveStallDelay);
 }
 
 Task<> SwitchingAppender::switch_with_overlap(quorum::GenerationMembers members) {
@@ -421,8 +430,13 @@ Task<> SwitchingAppender::poll_root() {
     co_await wait_for_log_nodes();
     co_await sleep_for(kRootPollInterval);
     if (store_appender_) continue;
+    const TimePoint start_time = get_current_time();
     const Result<StoredRoot> stored = co_await replica_.roots.read_root();
-    if (!stored) replica_.errors.report_error("reading the root", stored.error());
+    if (stored) {
+      root_read_duration_ = get_current_time() - start_time;
+    } else {
+      replica_.errors.report_error("reading the root", stored.error());
+    }
   }
 }
 

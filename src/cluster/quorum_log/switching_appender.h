@@ -56,6 +56,7 @@ class SwitchingAppender final : public LogAppender {
   [[nodiscard]] bool is_switch_useful(size_t member_count) const;
   Task<> run_switches();
   Task<> try_switch();
+  [[nodiscard]] Duration get_store_timeout() const;
   Task<bool> is_store_working();
   Task<> switch_with_overlap(quorum::GenerationMembers members);
   Task<> switch_with_pause(quorum::GenerationMembers members);
@@ -100,6 +101,7 @@ class SwitchingAppender final : public LogAppender {
 
   uint64_t attempt_nonce_;  // Of the generation that is being created.
   uint64_t switch_count_ = 0;
+  Duration root_read_duration_{};  // Of the last successful poll.
   Backoff opening_backoff_;
   TimePoint opening_time_ = kDistantPast;  // Before it, writes stay in the store, and off failed processes.
   Signal changed_;
