@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 
@@ -45,6 +46,8 @@ struct CheckpointFeedback {
   TenantSizes tenant_sizes;
   EndingLeases ending_leases;
   StoredCuts stored_cuts;
+  // When a checkpoint that rewrites sparse packs or releases dropped pages was last published.
+  std::atomic<TimePoint> reclamation_time = kDistantPast;
 };
 
 }  // namespace fstore

@@ -262,6 +262,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   for (const auto& [id, pack] : sparse_packs.packs) {
     if (pack.is_complete()) rewritten_packs.push_back(id);
   }
+  const bool reclaims_space = !sparse_packs.packs.empty() || !catalog_.unreleased_subtrees.empty();
   const bool is_part_of_one_pack = rewritten_packs.empty() && !sparse_packs.packs.empty();
   std::unique_ptr<CheckpointBuilder> builder = create_builder(std::move(memtables), std::move(sparse_packs));
   TaskGroup build;
@@ -320,6 +321,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
 
   FSTORE_CO_RETURN_IF_ERROR(
       co_await history.publish_checkpoint(std::move(root), output.manifest, packs_.get_next_pack()));
+  if (reclaims_space) feedback_->reclamation_time = get_current_time();
   context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
 
   entry_count_since_full_catalog_ += output.manifest.tables.size() + output.manifest.dropped_tables.size() +

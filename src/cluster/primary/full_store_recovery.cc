@@ -46,11 +46,14 @@ Task<> reply_when_lease_is_stored(Replica replica, LeaseRequest request, Future<
 
 }  // namespace
 
-void FullStoreGate::update_state() {
+// Other updates of the root do not count, since the drops that stay allowed cause checkpoints without end.
+void FullStoreGate::update_state(TimePoint reclamation_time) {
   const TimePoint now = get_current_time();
-  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
-  if (std::exchange(root_version_, root->version) != root->version) root_change_time_ = now;
+  const Position position = replica_.roots.get_newest_root()->checkpoint.point.position;
+  const Position previous_position = std::exchange(checkpoint_position_, position);
+  if (previous_position != position && previous_position < full_position_) catch_up_time_ = now;
   if (replica_.errors.is_store_full()) {
+    full_position_ = replica_.engine.get_snapshot()->point.position;
     if (std::exchange(is_closed_, true)) return;
     record_rare_branch("writes refused because the store is full");
     return spdlog::error("the store is full: refusing writes while garbage is collected");
@@ -59,7 +62,8 @@ void FullStoreGate::update_state() {
   const TimePoint full_time = replica_.errors.get_last_store_full_time();
   const Duration idle_period = kRetryPeriod + kIdleIntervalCount * std::min(options_.interval, options_.retention);
   // After a retention period, the first checkpoints have freed space, even if more of them follow.
-  is_closed_ = now - std::max(full_time, root_change_time_) < idle_period && now - full_time < options_.retention;
+  is_closed_ = now - std::max({full_time, catch_up_time_, reclamation_time}) < idle_period &&
+               now - full_time < options_.retention;
   if (!is_closed_) spdlog::info("the store has space again: accepting writes");
 }
 

@@ -16,15 +16,16 @@ class FullStoreGate {
  public:
   FullStoreGate(const Replica& replica, const CheckpointOptions& options) : replica_(replica), options_(options) {}
 
-  // Called periodically.
-  void update_state();
+  // Called periodically, with CheckpointFeedback::reclamation_time.
+  void update_state(TimePoint reclamation_time);
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
   Replica replica_;
   CheckpointOptions options_;
-  uint64_t root_version_ = 0;
-  TimePoint root_change_time_ = kDistantPast;
+  Position full_position_ = 0;              // The end of the log when the store was last full.
+  Position checkpoint_position_ = 0;        // Of the newest root.
+  TimePoint catch_up_time_ = kDistantPast;  // When a checkpoint last advanced from below `full_position_`.
   bool is_closed_ = false;
 };
 

@@ -130,7 +130,7 @@ Task<> Primary::schedule_cuts() {
   const Duration interval = options_.checkpoint.interval;
   TimePoint due_time = get_current_time() + interval;
   for (uint64_t cut_bytes = 0;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
-    full_store_gate_.update_state();
+    full_store_gate_.update_state(feedback_->reclamation_time);
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const LogPoint& last_cut =
         snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
