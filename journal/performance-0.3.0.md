@@ -50,7 +50,7 @@ In `bench/run.py log-faults`, no request fails when one log node fails, and the 
 
 No request failed in two runs of `bench/run.py store-outage --memory-mib 4096`, an outage of 60 s at 10,000 writes/s. At that rate, with eight followers, `bench/run.py bill` puts the store's requests at $177 a month.
 
-`bench/run.py peak` [overloads followers of four CPUs](../docs/known-issues.md#latency-and-space). At half its read rate, 20,000 writes/s and 6 GiB, no request failed in three runs of 30 s. Reads include those from SSD.
+`bench/run.py peak` [overloads followers of four CPUs](../docs/performance.md#the-peak). At half its read rate, 20,000 writes/s and 6 GiB, no request failed in three runs of 30 s. Reads include those from SSD.
 
 | Measure, in ms | Direct | Through the router |
 | --- | --- | --- |
