@@ -15,3 +15,8 @@ at most 2^45. A database whose positions already follow the earlier sum keeps it
 **Cost.** The positions of a new copy have 16 digits, like those after any change of primary.
 
 **Tests.** In `tests/faults/test_reused_names.py`, and `PositionGapsTest`.
+
+**Regression.** An independent tester (a model) of this fix found that two copies of one source accepted each other's tokens after about 60,000 writes. The limit of 2^45 had discarded
+the random part of their gaps, so their terms began only as far apart as their clocks. An origin now adds at most 2^45 plus the low 44 bits of its gap, which are random. A smaller offset
+could begin a term below the copy's first position. By calculation, the worst chain of copies now has about 135 generations; 0.5.0 had 255.
+The test is `test_copies_of_one_source_begin_their_terms_far_apart`.

@@ -178,6 +178,18 @@ def test_copy_refuses_the_token_of_a_later_term_of_its_source(cluster):
     cluster.start_primary(store=copy_url).connect().expect_error("DIVERGED", "ROW.GET", "orders", 1, "AFTER", token)
 
 
+def test_copies_of_one_source_begin_their_terms_far_apart(cluster):
+    """Otherwise one soon reaches the tokens of the other. Their gaps contain the whole Unix time."""
+    cluster.start_primary().connect().write("TABLE.CREATE", "orders")
+    positions = []
+    for index in range(3):
+        url = f"{format_store_url(cluster.store_port)}-copy{index}"
+        run_successfully(cluster, "copy", to=url)
+        positions.append(cluster.start_primary(store=url).connect().write("ROW.PUT", "orders", 1, index))
+    # Three random numbers below 2^44 are this close with a probability of 1e-8. It is 17 minutes in microseconds.
+    assert max(positions) - min(positions) > 10**9
+
+
 def test_repair_refuses_the_token_of_a_discarded_later_term(cluster):
     primary = cluster.start_primary()
     client = primary.connect()

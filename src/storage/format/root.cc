@@ -13,18 +13,20 @@ constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositio
 // No database commits a write per microsecond. So a term that begins at the Unix time in microseconds passes all the
 // positions of a history that a rollback has removed, and the count of terms does not affect the positions.
 Position get_clock_position(const Root& root, Position position, uint64_t time_ms) {
-  constexpr uint64_t kMaxTimeMs = (uint64_t{1} << 52) / 1000;  // In the year 2112.
-  constexpr Position kMaxOriginOffset = 2 * kMinCopyPositionGap;
+  constexpr uint64_t kMaxTimeMs = (uint64_t{1} << 52) / 1000;        // In the year 2112.
+  constexpr Position kMaxChosenGapLength = 2 * kMinCopyPositionGap;  // What choose_first_position() adds.
   if (root.stored_format < StoredFormat::k5 || time_ms > kMaxTimeMs) return 0;
-  // A copy stays ahead of its source. The rest of a longer gap has only caught up with the clock.
+  // A copy stays ahead of its source. Most of a longer gap has only caught up with the clock, but its low bits are
+  // random, and separate the terms of two copies of one source.
   Position offset = 0;
   Position total_gap_length = 0;
   for (const CopyOrigin& origin : root.origins) {
-    offset += std::min(origin.first_position - origin.source_position, kMaxOriginOffset);
-    total_gap_length += origin.first_position - origin.source_position;
+    const Position gap_length = origin.first_position - origin.source_position;
+    offset += std::min(gap_length, kMaxChosenGapLength + gap_length % kMinCopyPositionGap);
+    total_gap_length += gap_length;
   }
   // The primaries of release 0.5.0 add the whole gaps.
-  if (position > time_ms * 1000 + offset + kMaxOriginOffset) offset = total_gap_length;
+  if (position > time_ms * 1000 + offset + kMaxChosenGapLength) offset = total_gap_length;
   return time_ms * 1000 + offset <= kMaxFirstPosition ? time_ms * 1000 + offset : 0;
 }
 

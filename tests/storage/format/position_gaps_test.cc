@@ -55,7 +55,8 @@ TEST(PositionGapsTest, OriginThatHasCaughtUpWithTheClockDoesNotDoubleThePosition
   Root root{.term = 2, .stored_format = StoredFormat::k5};
   const Position first_position = kTimeMs * 1000 + kMinCopyPositionGap;
   root.origins.push_back({.source_position = 2, .first_position = first_position, .first_term = 2});
-  EXPECT_EQ(root.choose_term_gap_length(first_position, kTimeMs), kMinCopyPositionGap);
+  EXPECT_EQ(root.choose_term_gap_length(first_position, kTimeMs),
+            kMinCopyPositionGap + (first_position - 2) % kMinCopyPositionGap);
   // A primary of release 0.5.0 has begun a term 1 ms earlier.
   EXPECT_EQ(root.choose_term_gap_length(kTimeMs * 1000 + first_position - 2, kTimeMs + 1), 1000);
 }
