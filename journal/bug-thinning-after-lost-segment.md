@@ -16,6 +16,9 @@ under load. Thinning happens one `--checkpoint-interval` later, or when the read
 **Damaged pages.** At first the pages of those packs were not read. A later tester (a model) flipped one bit of a replaced pack, and thinning then made a restorable position unreadable.
 The verifier now reads each such pack, 8 MiB at a time, and checks every page. By the code, the primary thus reads back about as many bytes as the history holds in packs. That was not measured.
 
+That caused a regression, which another tester (a model) found. After a repair, the held packs came from a listing, which included the table list of a recent import. The verifier
+took it for a damaged pack, and never thinned that checkpoint. The history no longer holds that object (`test_history_is_thinned_after_a_repair_that_follows_an_import`).
+
 **Limit.** An object that is lost after thinning costs the positions that depend on it by then.
 
 **Tests.** `test_position_after_a_lost_segment_stays_restorable`, `test_position_after_a_damaged_page_stays_restorable` and `DamagedHistoryTest`.

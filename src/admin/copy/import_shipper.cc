@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admin/transfer/staged_import.h"
+#include "storage/format/contents_pack.h"
 #include "storage/format/object_keys.h"
 
 namespace fstore::copy {
@@ -52,7 +52,7 @@ Task<Result<ImportShipper::PackEtags>> ImportShipper::list_uploaded_packs(LeaseI
   PackEtags etags;
   const auto add_pack = [&](ObjectSummary object) {
     const std::optional<PackId> pack = parse_pack_key(object.key);
-    if (pack && *pack != transfer::get_contents_pack(id)) etags.emplace(*pack, std::move(object.etag));
+    if (pack && *pack != get_contents_pack(id)) etags.emplace(*pack, std::move(object.etag));
     return true;
   };
   FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(standby_.get_source(), {get_import_prefix(id)}, add_pack));

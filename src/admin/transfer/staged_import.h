@@ -3,11 +3,9 @@
 #pragma once
 
 #include "admin/bulk_load/import_commit.h"
+#include "storage/format/contents_pack.h"
 
 namespace fstore::transfer {
-
-// The id that names the ImportContents of a staged import. That object is no pack.
-constexpr PackId get_contents_pack(LeaseId import) { return get_first_import_pack(import) + UINT32_MAX; }
 
 struct ImportSummary {
   LeaseId import = 0;

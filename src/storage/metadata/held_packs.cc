@@ -2,6 +2,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/contents_pack.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
 
@@ -37,7 +38,7 @@ Task<> find_release_checkpoints(ObjectStore& store, const Root& root, HeldPacks&
 }
 
 void add_pack_if_held(const ReleasedPack& released, const Root& root, const Catalog& catalog, HeldPacks& packs) {
-  if (!catalog.packs.contains(released.pack) && root.history.holds_pack(released))
+  if (!is_contents_pack(released.pack) && !catalog.packs.contains(released.pack) && root.history.holds_pack(released))
     packs.emplace(released.pack, released);
 }
 
