@@ -6,13 +6,19 @@ import random
 import pytest
 
 from harness.repair import list_root_backups, repair_database
-from harness.transfer import read_tables, run_command, run_successfully
+from harness.standby import Copier
+from harness.transfer import IMPORTED_PACK_PREFIX, read_tables, run_command, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
 FAST_COLLECTION = {"retention": "1s", "snapshot_timeout": "200ms", "checkpoint_interval": "50ms"}
 LOST_CHECKPOINT_ID = 24
+
+
+def import_table(cluster, name, **options):
+    path = write_shuffled_file(cluster.directory / "rows.jsonl", {name: {b"key": b"value"}})
+    return run_successfully(cluster, "import", path, **options).strip()
 
 
 def lose_old_manifest(cluster, history):
@@ -38,8 +44,77 @@ def lose_old_manifest(cluster, history):
 
 def test_kept_checkpoint_replaces_a_lost_manifest(cluster):
     tables = lose_old_manifest(cluster, "24h")
-    assert "missing pack" not in repair_database(cluster)
+    diagnosis = repair_database(cluster)
+    assert "missing pack" not in diagnosis
+    assert "bytes of log in memory" in diagnosis
     assert read_tables(cluster.start_primary().connect(), "orders") == tables
+
+
+def test_repair_names_a_lost_pack_that_the_log_attaches(cluster):
+    primary = cluster.start_primary(create_history="24h")
+    import_table(cluster, b"products")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "orders"))
+    primary.kill()
+    lost_key = min(cluster.store.list_objects(IMPORTED_PACK_PREFIX))
+    for key in [lost_key, *cluster.store.list_objects("checkpoints/0000000001/")]:
+        cluster.store.delete_object(key)
+    diagnosis = run_command(cluster, "repair").stdout
+    assert "continue from checkpoint 0 " in diagnosis
+    assert lost_key in diagnosis
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imported):
+    """Nodes would hold the log of the whole history in memory, and the copier would suspect a rollback."""
+    primary = cluster.start_primary(create_history="24h", **FAST_COLLECTION)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    first_backups = list_root_backups(cluster)
+    if is_imported:
+        import_table(cluster, b"products")
+    else:
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", 0, "paid"))
+    lost_key = min(cluster.store.list_objects("packs/"))
+    for index in range(8):
+        position = client.write("TABLE.CREATE", f"new{index}")
+        primary.wait_for_checkpoint(position)
+    wait_until(lambda: not any(map(cluster.store.find_object, first_backups)), "the first backups are collected")
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(position, "checkpoint_position")
+    assert copier.process.stop() == 0
+    primary.kill()
+    for key in ["root", lost_key]:
+        cluster.store.delete_object(key)
+
+    diagnosis = repair_database(cluster)
+    assert lost_key in diagnosis
+    assert "bytes of log in memory" not in diagnosis
+    copier.process.restart()
+    copier.wait_for_position(cluster.start_primary().connect().write("TABLE.CREATE", "last"))
+
+
+def test_history_is_thinned_after_a_repair_that_follows_an_import(cluster):
+    """The store still has the list of the import's tables, which has the name of a pack."""
+    primary = cluster.start_primary(create_history="1h", checkpoint_interval="50ms")
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
+    import_id = import_table(cluster, b"staged", stage=True)
+    import_table(cluster, b"first")
+    run_successfully(cluster, "import", commit=import_id)
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", 1, "paid"))
+    primary.kill()
+    cluster.store.delete_object("root")
+    repair_database(cluster)
+
+    primary = cluster.start_primary(checkpoint_interval="50ms")
+    import_table(cluster, b"second")
+    import_table(cluster, b"third")
+
+    def is_thinned():
+        return len(json.loads(run_successfully(cluster, "history", json=True))["checkpoints"]) == 2
+
+    wait_until(lambda: "not thinning" in primary.read_log() or is_thinned(), "the primary has tried to thin", 30)
+    assert "not thinning" not in primary.read_log()
 
 
 def test_earlier_checkpoint_that_lacks_packs_counts_as_a_loss(cluster):

@@ -46,6 +46,12 @@ std::string format_plan(const repair::RepairPlan& plan) {
     text +=
         fmt::format("plan: continue from checkpoint {} and the {} log segments after it, which end at position {}\n",
                     state.catalog.checkpoint.id, state.log.segment_slots.size(), state.log.end_position);
+    if (plan.skips_later_checkpoint) {
+      text += fmt::format(
+          "plan: until the next checkpoint, each node holds those {} bytes of log in memory, and the copier of a "
+          "standby can exit; then start it again\n",
+          state.log.byte_count);
+    }
     if (plan.truncates_log()) {
       text += fmt::format(
           "plan: copy those segments to term {}, and skip the later positions, whose tokens get DIVERGED\n", plan.term);

@@ -137,6 +137,9 @@ Task<Result<Result<RecoverableState>>> read_state(ObjectStore& store, const Stor
   }
   Result<LogPrefix> prefix = co_await log.read_prefix(root);
   FSTORE_CO_RETURN_IF_ERROR(prefix);
+  std::ranges::copy_if(prefix->attached_packs, std::back_inserter(missing_packs),
+                       [&](PackId pack) { return !inventory.packs.contains(pack); });
+  std::ranges::sort(missing_packs);
   RecoverableState state{std::move(**catalog), std::move(*prefix), std::move(missing_packs)};
   state.catalog.checkpoint = root.checkpoint;
   if (state.log.damage.empty()) state.log.damage = find_evidence_of_later_writes(inventory, root.checkpoint, state.log);
@@ -194,9 +197,11 @@ Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, S
     size_t max_missing_count = SIZE_MAX;
     if (compared_count >= kMaxComparedStateCount &&
         std::ranges::count(inventory.roots, root.checkpoint, &Root::checkpoint) == 0) {
-      // The collector spares the packs of the history's checkpoints. An earlier checkpoint has no longer log.
+      // The collector spares the packs of the history's checkpoints. An earlier checkpoint has no longer log. Nodes
+      // hold the log after it in memory, which can be a day long, so it replaces only a checkpoint that is not the
+      // newest.
       const bool is_kept = std::ranges::count(kept_checkpoints, root.checkpoint, &KeptCheckpoint::checkpoint) > 0;
-      if (!is_kept || plan.state.missing_packs.empty()) continue;
+      if (!is_kept || plan.state.missing_packs.empty() || !plan.skips_later_checkpoint) continue;
       max_missing_count = plan.state.missing_packs.size() - 1;
     }
     Result<Result<RecoverableState>> outcome = co_await read_state(store, inventory, log, root, max_missing_count);
@@ -204,12 +209,13 @@ Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, S
     if (!*outcome) continue;
     RecoverableState& state = **outcome;
     if (compared_count++ == 0 || get_rank(state) > get_rank(plan.state)) std::swap(plan.state, state);
+    plan.skips_later_checkpoint = has_later_checkpoint(inventory, plan.state.catalog.checkpoint);
     if (compared_count > 1 && !std::ranges::includes(state.missing_packs, plan.state.missing_packs))
       plan.abandons_packs = true;
-    if (!plan.truncates_log() && plan.state.missing_packs.empty()) break;
+    // The log lacks the rows of an imported pack, so no earlier checkpoint recovers them.
+    if (!plan.truncates_log() && std::ranges::all_of(plan.state.missing_packs, is_import_pack)) break;
   }
-  plan.abandons_packs = !plan.state.missing_packs.empty() &&
-                        (plan.abandons_packs || has_later_checkpoint(inventory, plan.state.catalog.checkpoint));
+  plan.abandons_packs = !plan.state.missing_packs.empty() && (plan.abandons_packs || plan.skips_later_checkpoint);
   // The next primary would delete all packs of a database that is reset to its empty start.
   if (compared_count > 0 && (plan.state.log.end_position > 0 || inventory.packs.empty())) co_return Status();
   co_return make_error(ErrorCode::kCorrupt,

@@ -17,7 +17,7 @@ namespace fstore::repair {
 struct RecoverableState {
   Catalog catalog;
   LogPrefix log;
-  std::vector<PackId> missing_packs;
+  std::vector<PackId> missing_packs;  // Of the catalog and of the log's imports, in ascending order.
 };
 
 struct RepairPlan {
@@ -27,6 +27,7 @@ struct RepairPlan {
   bool is_root_current = false;  // `newest_root` is the stored one, and no later one has been lost.
   Root newest_root;              // The new root has its identity, settings and history.
   RecoverableState state;
+  bool skips_later_checkpoint = false;  // One after that of `state` was stored, but is unusable.
   // `state` lacks packs, and another checkpoint may have their rows: it is newer, or does not lack the same packs.
   bool abandons_packs = false;
   // Set if the history began after `newest_root`, which is a backup.

@@ -7,6 +7,21 @@
 #include "storage/object_store/listing.h"
 
 namespace fstore::repair {
+namespace {
+
+std::vector<PackId> list_attached_packs(const Segment& segment) {
+  std::vector<PackId> packs;
+  for (const LogRecord& record : segment.records) {
+    for (const Operation& operation : record) {
+      if (operation.type != OperationType::kAttachPacks) continue;
+      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation.value))
+        packs.push_back(usage.pack);
+    }
+  }
+  return packs;
+}
+
+}  // namespace
 
 Task<Status> SurvivingLog::load_segment(LogSlot slot) {
   Entry& entry = entries_.at(slot);
@@ -17,6 +32,8 @@ Task<Status> SurvivingLog::load_segment(LogSlot slot) {
     return decode_segment(bytes).map([&](const Segment& segment) {
       entry.header = segment.header;
       entry.record_count = segment.records.size();
+      entry.byte_count = bytes->size();
+      entry.attached_packs = list_attached_packs(segment);
     });
   };
   const Result<Status> status = co_await check_stored_object(store_, get_log_key(slot), summarize);
@@ -60,6 +77,8 @@ Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
     }
     prefix.segment_slots.push_back(slot);
     prefix.end_position = entry.header.previous_position + entry.record_count;
+    prefix.byte_count += entry.byte_count;
+    std::ranges::copy(entry.attached_packs, std::back_inserter(prefix.attached_packs));
     ++slot.sequence;
   }
   for (auto later = entries_.upper_bound(slot); later != entries_.end(); ++later) {

@@ -13,8 +13,10 @@ struct LogPrefix {
   std::vector<LogSlot> segment_slots;
   LogSlot end_slot;
   Position end_position = 0;
-  std::string damage;               // If not empty, why the log may have continued at `end_slot`.
-  uint64_t later_record_count = 0;  // In the readable segments after `end_slot`.
+  uint64_t byte_count = 0;
+  std::vector<PackId> attached_packs;  // Of the imports that the segments commit.
+  std::string damage;                  // If not empty, why the log may have continued at `end_slot`.
+  uint64_t later_record_count = 0;     // In the readable segments after `end_slot`.
 };
 
 // The stored log of a database without a primary. It reads each segment once, and keeps only a summary.
@@ -32,6 +34,8 @@ class SurvivingLog {
     Status status;
     SegmentHeader header;
     uint64_t record_count = 0;
+    uint64_t byte_count = 0;
+    std::vector<PackId> attached_packs;
   };
 
   Task<Status> load_entries(LogSlot first_slot);
