@@ -3,6 +3,7 @@
 import json
 import re
 import time
+from contextlib import suppress
 from datetime import datetime, timedelta
 
 import pytest
@@ -257,3 +258,44 @@ def test_shorter_window_does_not_depose_a_candidate_that_has_just_claimed_its_te
     successor.wait_until_primary()
     assert successor.has_info(term=2)
     assert json.loads(run_successfully(cluster, "history", json=True))["checkpoints"] == []
+
+
+@pytest.mark.page_store
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="--keep deletes the kept checkpoint on which a root update in flight makes the window depend")
+def test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs(cluster, tmp_path):
+    window_s = 10
+
+    def list_kept_positions():
+        return [kept["position"] for kept in json.loads(run_successfully(cluster, "history", json=True))["checkpoints"]]
+
+    def keep_checkpoint(name):
+        path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables(name, [1]))
+        position = int(run_successfully(cluster, "import", path).split()[-1])
+        wait_until(lambda: list_kept_positions()[-1] >= position, "the import's checkpoint is kept")
+
+    cluster.start_store()
+    gate = start_request_gate(cluster)
+    primary, _ = start_with_overwritten_row(cluster, store=format_store_url(gate.port), **SHORT_RETENTION)
+    first_key = min(key for key in cluster.store.list_objects("log/") if b"old" in cluster.store.get_object(key))
+    keep_checkpoint("a:")
+    time.sleep(2 * window_s + 1)  # The first checkpoint leaves the window and the gap that is spared before it.
+    position = primary.connect().write("ROW.PUT", "t", "k", "recent")
+    # Thinning waits until the primary can verify that segment.
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": first_key})
+    start_time = time.monotonic()
+    keep_checkpoint("b:")
+    gate.hold_from("PUT", "/root")
+    cluster.page_store.set_faults()
+    gate.wait_until_holding()
+
+    cluster.page_store.set_faults(FULL_STORE)
+    keep = start_command(cluster, "history", keep=f"{window_s}s")
+    with suppress(AssertionError):
+        wait_until(lambda: not cluster.store.find_object(first_key), "the first log is deleted", window_s / 2)
+    keep.kill()
+    cluster.page_store.set_faults()
+    gate.release_requests()
+    if time.monotonic() - start_time > window_s:
+        pytest.skip("the position has left the window")
+    assert '"recent"' in run_successfully(cluster, "export", position=position, retry_timeout="2s")
