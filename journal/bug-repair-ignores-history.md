@@ -22,3 +22,4 @@ A primary with a cache of 512 MiB then peaked at 1,829 MiB, the copier of a stan
 The tests are `test_repair_names_a_lost_pack_that_the_log_attaches` and `test_lost_pack_does_not_rewind_the_repair_of_a_root`.
 
 **Limit.** After a lost manifest, the alternative is lost rows, so the plan still takes a log of any length. Nodes hold it in memory until the next checkpoint, and the plan prints its size.
+An expected failure shows it: after 400 MiB of log, a primary with a cache of 64 MiB peaked at 654 MiB.

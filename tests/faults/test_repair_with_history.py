@@ -170,3 +170,20 @@ def test_diagnosis_does_not_seal_the_log_nodes(cluster):
     assert "from the log nodes" in diagnosis
     assert "nothing was changed" in diagnosis
     assert all("status=open" in node.get_info()["generation0"] for node in cluster.log_nodes)
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="a node replays the whole log after the kept checkpoint into memory before it writes one")
+def test_primary_stays_within_its_memory_bound_after_a_repair_from_the_history(cluster):
+    primary = cluster.start_primary(create_history="24h", **FAST_COLLECTION)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    for _ in range(100):
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", 0, b"x" * (4 << 20)))
+    primary.kill()
+    for key in cluster.store.list_objects("checkpoints/0000000001/"):
+        cluster.store.delete_object(key)
+    run_successfully(cluster, "repair", apply=True)
+    primary = cluster.start_primary(memory_cache="64MiB")
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "orders", 0, "shipped"))
+    assert primary.get_peak_resident_bytes() < 300 << 20
