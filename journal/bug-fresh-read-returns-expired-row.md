@@ -23,6 +23,12 @@ to log its time, and the read runs again at the next position. After `WAIT` it g
 **Cost.** Three replication messages have one more field. The first such read after a deadline waits for a commit, and a scan then runs twice. While the log cannot commit,
 these reads are refused for the expired rows. A get of a row without a deadline has one more comparison.
 
-**Limits.** A key can still expire between a client's `EXISTS` and its `INCR`, as in Redis. `SNAPSHOT.BEGIN LATEST` reads no row, so its snapshot has those that the log had not expired.
+**Limits.** A key can still expire between a client's `EXISTS` and its `INCR`, as in Redis.
+
+**Snapshots.** A second independent tester got a token 2.5 s after its deadline from `SNAPSHOT.BEGIN LATEST`, which reads no row. Refusing the overdue rows in the snapshot's later reads would fail most scans of a
+table whose rows keep expiring, and reader threads cannot use the memtable's earliest deadlines. So once the database has a log time, `SNAPSHOT.BEGIN` waits until that has reached the time of its `LATEST` or `MAXSTALE`.
+It costs a commit even if no deadline is near. It gets `STALE` while the log cannot commit, can get it while a new primary calibrates its clock, and gets it from a primary of 0.5.0 that logs no time by itself.
+
+**A lost request.** The test of snapshots showed that a later change of `LogSubscriber` had dropped the deadline from a follower's probes. Its reads then waited for the primary's next sweep. It is sent again.
 
 **Test.** `tests/faults/test_overdue_rows.py`. The simulation's check of `ROW.TTL` is now exact only inside snapshots.

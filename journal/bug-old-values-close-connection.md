@@ -16,6 +16,12 @@ Nothing stopped a pipeline from committing further values while the first ones w
 **Fix.** `WriteResult` carries the reservation, and `ReplyQueue` keeps it if the queue is full. A client that exceeds the memory for conditions starts no further write that reads a row, so a pipeline commits
 at the pace of its receiver. A receiver that has stalled for 5 s is closed only while other writes wait for that memory.
 
-**Cost.** Pipelined writes that wait for a slow receiver for longer than `--write-timeout` are refused, and not applied. Such a receiver also delays the large old values of its own tenant.
+**Cost.** Pipelined writes that wait for a slow receiver for longer than `--write-timeout` are refused, and not applied.
 
-**Tests.** The two tests of receivers in `tests/integration/test_old_values.py`.
+**Regression.** A second independent tester found that one client that received a `GETEX` of 16 MiB at 600 KB/s made others' writes time out: a `ROW.EXPIRE` of 300 KiB in its tenant, and one of 6 MiB in another.
+The unsent reply kept the only right to exceed the memory for conditions, and counted against its tenant. It now moves to the output share (32 MiB by default) if it fits. What does not fit stays and paces
+the pipeline, but an excess is charged to a separate flow, so the tenant's other clients keep their share. Moving replies to the queue for requests was not built: nothing would pace a pipeline there.
+
+**Limits.** While a slow receiver has more old values than the output share holds, writes that copy over about 5 MiB wait for it. A second such receiver lowers that size.
+
+**Tests.** The three tests of receivers in `tests/integration/test_old_values.py`.

@@ -53,6 +53,7 @@ def test_follower_without_primary_refuses_only_the_overdue_row(cluster):
     sleep_until(overdue_time)
     client = follower.connect()
     assert_token_is_not_served(client)
+    assert get_error_code(client.call("SNAPSHOT.BEGIN", "LATEST")) == "STALE"
     assert client.read("ROW.GET", "redis:0", "kept", "LATEST", "WAIT", 30_000).result == b"value"
 
     primary.restart()
@@ -91,6 +92,25 @@ def test_key_is_absent_for_reads_as_soon_as_for_writes(cluster, uses_log_nodes):
         assert writer.call("SET", "hits", 5, "PX", 50) == "OK"
         time.sleep(0.055)
         assert reader.call("EXISTS", "hits") == 0
+
+
+@pytest.mark.parametrize("uses_log_nodes", [False, True])
+def test_latest_snapshot_has_no_overdue_row(cluster, uses_log_nodes):
+    cluster.uses_log_nodes = uses_log_nodes
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    writer = primary.connect()
+    readers = [primary.connect(), follower.connect(), start_router(cluster).connect()]
+    for reader in 3 * readers:
+        assert writer.call("SET", "token", "anna", "PX", 50) == "OK"
+        time.sleep(0.055)
+        reader.read("SNAPSHOT.BEGIN", "LATEST", "WAIT", 30_000)
+        assert reader.read("ROW.GET", "redis:0", "token").result is None
+        assert reader.call("SNAPSHOT.END") == "OK"
+
+    writer.write("TABLE.DROP", "redis:0")  # The primary now knows of no deadline.
+    for reader in readers:
+        time.sleep(0.01)
+        reader.read("SNAPSHOT.BEGIN", "LATEST", "WAIT", 30_000)
 
 
 def test_time_to_live_counts_down_without_writes_except_in_a_snapshot(cluster):

@@ -11,7 +11,7 @@ import pytest
 from harness.client import ErrorReply, encode_command, get_error_code
 from harness.waiting import wait_until
 
-# A thread's pool for small buffers then has 12 MiB, and the queue for conditions 16 MiB.
+# A thread's pool for small buffers then has 12 MiB, the queue for conditions 16 MiB, and the output share 32 MiB.
 NODE_OPTIONS = {"threads": 8, "memory_cache": "1GiB"}
 
 
@@ -22,7 +22,7 @@ def send_without_receiving(node, commands):
     return client
 
 
-@pytest.mark.parametrize(("key_count", "value_bytes"), [(2, 16 << 20), (250, 100 << 10)])
+@pytest.mark.parametrize(("key_count", "value_bytes"), [(4, 16 << 20), (250, 400 << 10)])
 def test_slow_receiver_gets_every_deleted_value(cluster, key_count, value_bytes):
     primary = cluster.start_primary(write_timeout="60s", **NODE_OPTIONS)
     writer = primary.connect()
@@ -41,12 +41,59 @@ def test_stalled_receiver_is_closed_when_other_writes_need_its_memory(cluster):
     primary = cluster.start_primary(write_timeout="60s", **NODE_OPTIONS)
     writer = primary.connect()
     value = os.urandom(16 << 20)
-    assert writer.call("MSET", "first", value, "second", value) == "OK"
-    stalled_client = send_without_receiving(primary, [["GETEX", "first", "EX", 3600]])
-    wait_until(lambda: writer.call("TTL", "first") > 0, "the first write has committed")
-    assert writer.call("GETDEL", "second") == value
+    assert writer.call_pipelined(["SET", key, value] for key in ("first", "second", "third")) == ["OK"] * 3
+    stalled_client = send_without_receiving(primary, [["GETEX", key, "EX", 3600] for key in ("first", "second")])
+    wait_until(lambda: writer.call("TTL", "second") > 0, "the write that exceeds the output share has committed")
+    assert writer.call("GETDEL", "third") == value
     assert primary.get_info()["clients_evicted_total"] == 1
     stalled_client.close()
+
+
+@pytest.mark.parametrize(
+    ("unreceived_count", "table", "value_bytes"),
+    [(1, "redis:pages", 300 << 10), (1, "other:pages", 6 << 20), (4, "redis:pages", 3 << 20)],
+)
+def test_write_does_not_wait_for_receiver_of_old_values(cluster, unreceived_count, table, value_bytes):
+    """A write that waited would have the receiver closed."""
+    primary = cluster.start_primary(write_timeout="60s", **NODE_OPTIONS)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", table)
+    writer.write("ROW.PUT", table, "home", bytes(value_bytes))
+    keys, value = range(unreceived_count), bytes(16 << 20)
+    assert {writer.call("SET", key, value) for key in keys} == {"OK"}
+    receiver = send_without_receiving(primary, (["GETEX", key, "EX", 3600] for key in keys))
+    wait_until(lambda: writer.call("TTL", keys[:2][-1]) > 0, "the writes that get memory have committed")
+
+    writer.write("ROW.EXPIRE", table, "home", 3_600_000)
+    assert primary.get_info()["clients_evicted_total"] == 0
+    assert all(receiver.receive() == value for _ in keys)
+
+
+def test_conflicting_transactions_copy_no_value(cluster):
+    """A copy for each transaction would be 125 GiB, which takes longer than the write timeout."""
+    client = cluster.start_primary(write_timeout="5s", **NODE_OPTIONS).connect()
+    client.write("TABLE.CREATE", "pages")
+    client.write("ROW.PUT", "pages", "home", bytes(16 << 20), "version", "2")
+    transaction = [
+        ["MULTI"],
+        *[["ROW.EXPIRE", "pages", "home", 3_600_000]] * 2,
+        ["ROW.CAS", "pages", "version", "EXPECT", "1", "PUT", "2"],
+        ["EXEC"],
+    ]
+    replies = client.call_pipelined(8000 * transaction)
+    assert {get_error_code(reply) for reply in replies[len(transaction) - 1 :: len(transaction)]} == {"CONFLICT"}
+
+
+@pytest.mark.parametrize("value_bytes", [10, 2000])
+def test_condition_sees_the_value_that_its_transaction_has_rewritten(cluster, value_bytes):
+    client = cluster.start_primary().connect()
+    value = os.urandom(value_bytes)
+    client.write("TABLE.CREATE", "pages")
+    client.write("ROW.PUT", "pages", "home", value)
+    expire = ["ROW.EXPIRE", "pages", "home", 3_600_000]
+    for expected, error_code in [(b"", "CONFLICT"), (b"other", "CONFLICT"), (value, None)]:
+        reply = client.call_transaction(expire, ["ROW.CAS", "pages", "home", "EXPECT", expected, "PUT", "new"])
+        assert get_error_code(reply) == error_code
 
 
 def test_pipeline_of_expire_copies_no_value_that_it_does_not_write(cluster):

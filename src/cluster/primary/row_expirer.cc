@@ -76,7 +76,7 @@ Task<> RowExpirer::serve_expiry_requests() {
   while (true) {
     while (!requested_deadline_ms_) co_await expiry_requested_.wait();
     const uint64_t deadline_ms = *std::exchange(requested_deadline_ms_, std::nullopt);
-    if (can_append_() && deadlines_.has_deadlines() && has_expired(deadline_ms, sequencer_.update_time()))
+    if (can_append_() && sequencer_.get_logged_time_ms() > 0 && has_expired(deadline_ms, sequencer_.update_time()))
       sequencer_.advance_log_time();
   }
 }

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <ranges>
+#include <set>
 
 #include "admission/tenant_prefix.h"
+#include "admission/turn_scheduler.h"
 #include "cluster/primary/lease_request.h"
 #include "cluster/primary/tenant_limiter.h"
 #include "runtime/base/coverage.h"
@@ -66,6 +68,27 @@ std::optional<WriteResult> find_prefix_conflict(const Transaction& transaction, 
                                    mutation.key)};
   }
   return std::nullopt;
+}
+
+// A validation that copies no value over `max_copied_bytes` rewrites such a row with an empty value. Returns true if a
+// later condition of `transaction` could then have the wrong verdict.
+bool may_compare_uncopied_value(const Transaction& transaction, size_t max_copied_bytes) {
+  if (transaction.size() == 1) return false;
+  std::set<std::string_view> rewritten_keys;
+  return std::ranges::any_of(transaction, [&](const Mutation& mutation) {
+    if (mutation.update.action == RowUpdate::Action::kSetDeadline) rewritten_keys.insert(mutation.key);
+    return mutation.type == Mutation::Type::kExpectValue &&
+           (mutation.value.empty() || mutation.value.size() > max_copied_bytes) &&
+           rewritten_keys.contains(mutation.key);
+  });
+}
+
+// An excess can last until a slow client has received its old values. It is charged to a separate flow, so that the
+// other clients of its tenant keep their share meanwhile.
+void separate_excess_from_tenant(MemoryQueue& queue, MemoryOwner owner) {
+  if (queue.is_exceeded_by(owner) &&
+      queue.try_acquire_bytes(0, MemoryOwner{owner.client, get_bulk_flow_id(owner.tenant)}))
+    queue.release_bytes(0, owner.client);  // Grants the memory to the waiters.
 }
 
 // Other failures take precedence: the packs of an import that has ended may have been deleted.
@@ -164,12 +187,15 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     co_return make_refusal(kMemoryTimeoutReason);
   }
   const std::unique_ptr<Prefetch> prefetch = std::move(write.prefetch);
-  if (prefetch) {
-    co_await prefetch->task.join();
-    prefetch->conditions.set_prefetching(false);
-  }
+  if (prefetch) co_await prefetch->task.join();
   ConditionReader own_conditions = create_condition_reader();
-  for (ConditionReader& conditions = prefetch ? prefetch->conditions : own_conditions;;) {
+  ConditionReader& conditions = prefetch ? prefetch->conditions : own_conditions;
+  // Until its old values are reserved, a validation only measures the large ones, as a prefetch does. So a transaction
+  // that fails copies none.
+  conditions.set_prefetching(true);
+  if (write.size.reads_rows && may_compare_uncopied_value(write.transaction, conditions.get_max_copied_bytes()))
+    conditions.set_prefetching(false);
+  while (true) {
     std::optional<OverlayShares::Reservation> overlay =
         overlay_shares_.try_reserve({write.request.tenant, client.id}, write.size.overlay_bytes);
     if (!overlay) {
@@ -207,6 +233,8 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       overlay.reset();
       *turn = {};
       FSTORE_CO_RETURN_IF_ERROR(co_await reserve_copied_bytes(write, copied_bytes));
+      separate_excess_from_tenant(condition_queue, write.get_memory_owner());
+      conditions.set_prefetching(false);
       continue;
     }
     const std::optional<WriteCredits::Demand> unmet_demand =
@@ -368,7 +396,9 @@ void Sequencer::append_write(Write&& write, Turn&& turn, std::optional<OverlaySh
 }
 
 Position Sequencer::append_record(const LogRecord& record) {
-  if (time_.log_time_ms == logged_time_ms_ || !deadlines_.has_deadlines()) return writer_.append_record(record);
+  // A node that waits for the time in SNAPSHOT.BEGIN does not know that the last deadline is gone.
+  const bool needs_time = deadlines_.has_deadlines() || (record.empty() && sequenced_.back().expirer_bytes > 0);
+  if (time_.log_time_ms == logged_time_ms_ || !needs_time) return writer_.append_record(record);
   clock_.mark_in_use();
   logged_time_ms_ = time_.log_time_ms;
   return writer_.append_record(record, logged_time_ms_);

@@ -127,12 +127,15 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
 // root. The log then comes from the store. Its other probes only keep the stream open.
 void LogSubscriber::send_probe(Stream& stream, const Probe& probe) {
   if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
-  const bool asks_members =
-      stream.is_verified ? probe.is_urgent : verifier_.get_identity() == PrimaryIdentity::kUnverified;
+  // Only a Probe can ask the primary to log its time.
+  const uint64_t deadline_ms = stream.is_verified ? replica_.engine.get_expiry_clock().take_requested_deadline_ms() : 0;
+  const bool asks_members = stream.is_verified ? probe.is_urgent && deadline_ms == 0
+                                               : verifier_.get_identity() == PrimaryIdentity::kUnverified;
   if (asks_members && stream.parallel_prover && stream.parallel_prover->try_start_proof()) {
     return stream.channel.send_message(encode_message(PositionRequest{probe.send_time}));
   }
-  stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
+  stream.channel.send_message(
+      encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified, deadline_ms}));
 }
 
 void LogSubscriber::request_switchover() {

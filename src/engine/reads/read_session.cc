@@ -45,15 +45,26 @@ ReadOutcome make_refusal(Refusal refusal, std::string reason, std::string store_
 }
 
 // The result must have no row that a write at the returned time would see as expired. The later that is, the rarer a
-// key expires between a client's read and its next write. But a scan takes long, so its time must not move on.
+// key expires between a client's read and its next write. But a scan takes long, and SNAPSHOT.BEGIN waits for a commit,
+// so their time must not move on.
 std::optional<TimePoint> get_expiry_check_time(const ReadRequest& request, TimePoint now) {
   const ReadOptions& options = request.options;
-  const TimePoint time = request.type == ReadRequest::Type::kScan ? request.arrival_time : now;
+  const bool is_long = request.type == ReadRequest::Type::kScan || request.type == ReadRequest::Type::kBeginSnapshot;
+  const TimePoint time = is_long ? request.arrival_time : now;
   if (options.is_latest) return time;
   return options.max_staleness ? std::optional(time - *options.max_staleness) : std::nullopt;
 }
 
-ReadOutcome make_overdue_refusal() {
+// The reads after SNAPSHOT.BEGIN may find any row, and a row may expire right after the log time. That time is 0 until
+// the database has its first deadline.
+uint64_t get_min_deadline_ms(const ReadRequest& request, const Snapshot& snapshot, uint64_t result_deadline_ms) {
+  return request.type == ReadRequest::Type::kBeginSnapshot && snapshot.log_time_ms > 0 ? snapshot.log_time_ms
+                                                                                       : result_deadline_ms;
+}
+
+ReadOutcome make_overdue_refusal(const ReadRequest& request) {
+  if (request.type == ReadRequest::Type::kBeginSnapshot)
+    return make_refusal(Refusal::kStale, "rows may be past their deadlines, but the log has not recorded the time");
   return make_refusal(Refusal::kStale, "a row is past its deadline, but the log has not recorded its expiry");
 }
 
@@ -80,6 +91,7 @@ bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& s
     now = service_.pauses.read_time(now);
     if (check_snapshot(request, &snapshot, now)) return false;
   }
+  min_deadline_ms = get_min_deadline_ms(request, snapshot, min_deadline_ms);
   if (min_deadline_ms != kNoDeadlineMs) {
     const std::optional<TimePoint> check_time = get_expiry_check_time(request, now);
     if (check_time && is_overdue(min_deadline_ms, *check_time)) return false;
@@ -144,12 +156,12 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
       if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
       co_return make_refusal(*refusal, describe_refusal(*refusal, request, &snapshot));
     }
-    const uint64_t min_deadline_ms = read.get_outcome().min_deadline_ms;
+    const uint64_t min_deadline_ms = get_min_deadline_ms(request, snapshot, read.get_outcome().min_deadline_ms);
     const std::optional<TimePoint> check_time = overdue ? overdue->check_time : get_expiry_check_time(request, now);
     if (check_time && is_overdue(min_deadline_ms, *check_time)) {
       record_rare_branch("read found an overdue row");
       if (overdue && wait_start_time && now >= *wait_start_time + get_wait_timeout(request))
-        co_return make_overdue_refusal();
+        co_return make_overdue_refusal(request);
       if (overdue && !wait_start_time) wait_start_time = now;
       overdue = {snapshot.point.position, min_deadline_ms, *check_time};
       continue;
@@ -207,7 +219,7 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
         deadline = std::min(*start_time + get_wait_timeout(request), snapshot_deadline_);
         if (now >= deadline) failed_wait = {*start_time, now};
       }
-      if (now >= deadline && needs_expiry) co_return make_overdue_refusal();
+      if (now >= deadline && needs_expiry) co_return make_overdue_refusal(request);
       if (now >= deadline) co_return make_refusal(*refusal, describe_refusal(*refusal, request, snapshot));
       wakeup_time = std::min(deadline, std::max(*start_time + kDefaultWaitTimeout, now + kWaitCheckInterval));
       if (needs_expiry) wakeup_time = std::min(deadline, expiry_request_time + kExpiryRequestInterval);

@@ -157,9 +157,10 @@ void ConnectionGroup::relieve_memory_pressure() {
   std::vector<MemoryHolder> holders;
   for (SessionOwner* connection : list_owners()) {
     MemoryUsage usage = connection->get_memory_usage();
-    // Of the queues, only those count in which others may wait.
-    usage.queue_bytes = (is_queue_exceeded ? usage.queue_bytes : 0) +
-                        (are_writes_waiting ? connection->get_session().get_old_value_usage().queue_bytes : 0);
+    // Of the queues, only those count in which others may wait. Old values also take the output share of both.
+    if (!is_queue_exceeded) usage.queue_bytes = 0;
+    if (is_queue_exceeded || are_writes_waiting)
+      usage.queue_bytes += connection->get_session().get_old_value_usage().queue_bytes;
     const bool holds_scarce_memory = usage.queue_bytes > 0 || (pool.is_under_pressure() && usage.pool_bytes > 0);
     if (!holds_scarce_memory) continue;
     connection->get_session().shorten_wait();

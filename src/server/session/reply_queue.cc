@@ -23,6 +23,8 @@ void ReplyQueue::take_old_value_memory(MemoryReservation& memory, size_t byte_co
   if (!is_full()) return;
   if (get_tail().size() >= kMaxBytes) output_.seal_tail();  // Only whole chunks are freed.
   memory.set_byte_count(std::min(memory.get_byte_count(), byte_count));
+  // Other writes then do not wait for this receiver. What does not fit stays, and paces this client's pipeline.
+  memory.try_move_to_output_share();
   if (old_value_memory_) return old_value_memory_->merge(memory);
   old_value_memory_ = std::make_unique<MemoryReservation>(std::move(memory));
 }

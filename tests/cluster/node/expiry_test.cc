@@ -103,9 +103,9 @@ TEST_F(ExpiryTest, FailedConditionNamesAPositionAtWhichTheRowHasExpired) {
 TEST_F(ExpiryTest, SnapshotKeepsItsRowsAndTheirTimeToLive) {
   options_.node.primary.checkpoint.retention = 1min;
   start_cluster();
-  commit_write({"ROW.PUTEX", "t", "500", "key", "1"});
+  const Position position = commit_write({"ROW.PUTEX", "t", "500", "key", "1"});
   const auto connection = get_node(kFollower).connect_client();
-  get_cluster().run_command(*connection, {"SNAPSHOT.BEGIN", "LATEST"});
+  get_cluster().run_command(*connection, {"SNAPSHOT.BEGIN", "AFTER", std::to_string(position)});
   run_for(2s);
   EXPECT_EQ(count_rows(kFollower), "0");
   EXPECT_EQ(format_result(get_cluster().run_command(*connection, {"ROW.COUNT", "t"})), "1");
