@@ -9,4 +9,7 @@ Counting the streams of other users toward `--max-clients` was rejected: one con
 
 **Cost.** A router whose user has neither right no longer works. A change of the router's own password replaces its links, which ends the snapshots on them.
 
-**Test.** `test_link_needs_a_right_of_a_router_and_ends_without_it` in tests/integration/test_router_links.py.
+**Regression.** An independent tester (a model) of this fix found that such a router was ready, logged nothing and failed every request, since its probes need no right.
+Now a node that refuses `LINK` is unusable, with the reply as the logged cause, and the router tries a link once a second.
+
+**Tests.** `test_link_needs_a_right_of_a_router_and_ends_without_it` and `test_router_without_the_right_for_links_is_unready_until_it_gets_it` in tests/integration/test_router_links.py.

@@ -1,10 +1,10 @@
-"""A router and its connections outlive a repair that discards acknowledged writes."""
+"""A router and its connections outlive a repair, a rollback or an accepted loss that discards acknowledged writes."""
 
 import pytest
 
 from harness.client import WAIT, get_error_code
 from harness.router import start_router
-from harness.transfer import run_successfully
+from harness.transfer import read_objects, replace_objects, run_successfully
 
 pytestmark = pytest.mark.page_store
 
@@ -79,3 +79,35 @@ def test_log_commands_get_diverged_for_a_lost_position(cluster, router):
         client.expect_error("DIVERGED", "LOG.READ", lost_position, "PREFIX", "shop:")
         client.expect_error("DIVERGED", "LOG.WAIT", lost_position, *WAIT)
     assert client.call("LOG.READ", new_position, "WAIT", 0) == [new_position, []]
+
+
+@pytest.mark.parametrize("first_command", ["string_read", "write"])
+@pytest.mark.parametrize("loss", ["rollback", "log_nodes"])
+def test_position_above_the_start_of_the_new_primary_is_verified(cluster, loss, first_command):
+    """Unlike after a repair, the primary stays below the lost position until its first write."""
+    cluster.uses_log_nodes = loss == "log_nodes"
+    primary = cluster.start_primary(use_proxies=True)
+    writer = primary.connect()
+    assert writer.call("SET", "order", "open") == "OK"
+    primary.wait_for_checkpoint(writer.write_to_store("TABLE.CREATE", "other"))
+    router = start_router(cluster)
+    objects = read_objects(cluster)
+    if loss == "log_nodes":
+        primary.store_proxy.reject_requests("PUT", status=503)
+    client = router.connect()
+    assert client.call("SET", "order", "paid") == "OK"
+
+    for node in [primary, *cluster.log_nodes]:
+        node.kill()
+    router.wait_for_info(has_primary=0)
+    primary.store_proxy.heal()
+    if loss == "log_nodes":
+        cluster.accept_loss_of_log()
+    else:
+        replace_objects(cluster, objects)
+    primary.restart()
+    router.wait_for_info(has_primary=1)
+
+    (client if first_command == "write" else router.connect()).write("ROW.PUT", "other", "key", "value")
+    command = ["ROW.GET", "redis:0", "order"] if first_command == "write" else ["GET", "order"]
+    client.expect_error("DIVERGED", *command)

@@ -4,6 +4,8 @@ import re
 import signal
 import struct
 import threading
+from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 
@@ -38,6 +40,33 @@ def test_link_needs_a_right_of_a_router_and_ends_without_it(secure):
     assert PING_FRAME in iter(lambda: link.stream.read(len(PING_FRAME)), b"")
     secure.set_rights("admin", "write=*")
     link.stream.read()  # Until the node closes it.
+
+
+def test_router_without_the_right_for_links_is_unready_until_it_gets_it(secure):
+    primary = secure.start_primary()
+    secure.set_rights("shop2", "read=none:*")
+    primary.send_signal(signal.SIGHUP)
+    wait_for_log(primary, "reloaded the users")
+    metrics_port = secure.cluster.reserve_ports()
+    router = spawn_router(
+        secure.cluster,
+        [primary.address],
+        metrics_listen=f"127.0.0.1:{metrics_port}",
+        tls_cert=secure.certificate.path,
+        tls_key=secure.certificate.key_path,
+        **secure.get_client_options("shop2"),
+    )
+
+    def get_readiness_status():
+        with closing(HTTPConnection("127.0.0.1", metrics_port)) as connection:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status
+
+    wait_for_log(router, "LINK needs a --user with the right monitor or replicate")
+    assert get_readiness_status() == 503
+    secure.set_rights("shop2", "monitor")
+    wait_until(lambda: get_readiness_status() == 200, "the router is ready")
+    secure.connect(router.port, "admin").write("TABLE.CREATE", "orders")
 
 
 def test_client_kill_on_a_node_closes_the_routed_connection(secure):

@@ -43,7 +43,9 @@ using BackendMask = uint64_t;
 struct Backend : std::enable_shared_from_this<Backend> {
   [[nodiscard]] BackendMask get_mask() const { return BackendMask{1} << index % 64; }
   [[nodiscard]] bool is_verified() const { return verified_id != 0 && verified_id == report.node_id; }
-  [[nodiscard]] bool is_usable() const { return is_connected && is_verified() && !is_alias && report.reader_count > 0; }
+  [[nodiscard]] bool is_usable() const {
+    return is_connected && is_verified() && !is_alias && report.reader_count > 0 && link_refusal.empty();
+  }
   [[nodiscard]] bool is_healthy() const { return rank <= Rank::kPrimary; }
   [[nodiscard]] bool is_at_limit() const { return limit.is_reached(outstanding_count); }
 
@@ -76,6 +78,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   NodeId verified_id = 0;          // 0 once that process is known to have ended.
   uint64_t verified_store_id = 0;  // Of the last verified process at this address.
   Duration round_trip_time{};      // The recent minimum, so without any queue.
+  std::string link_refusal;        // Why the router's user may not open a link. Empty if it may.
   NodeReport report;
   ProofHistory proofs;
   TimePoint contact_time = kDistantPast;  // Of the last report of a verified process.

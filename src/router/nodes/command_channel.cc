@@ -37,7 +37,7 @@ Task<Result<std::string>> CommandChannel::call_command(std::string command, Time
   while (!is_finished() && get_current_time() < deadline) co_await changed_.wait(deadline);
   Result<std::string> reply = take_reply();
   if (!reply || !is_error(*reply)) co_return reply;
-  const bool is_denied = is_error(*reply, "WRONGPASS") || is_error(*reply, "NOAUTH");
+  const bool is_denied = is_error(*reply, "WRONGPASS") || is_error(*reply, "NOAUTH") || is_error(*reply, "NOPERM");
   co_return make_error(is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable, "the node replied {}",
                        quote_text(reply->substr(1, reply->find('\r') - 1)));
 }

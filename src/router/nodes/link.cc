@@ -58,8 +58,14 @@ Task<Result<std::unique_ptr<Stream>>> Link::open_stream() {
   client::append_command(command, {"LINK", std::to_string(node_->verified_id), std::to_string(reader_index),
                                    std::to_string(max_window_bytes_)});
   const Result<std::string> reply = co_await channel.call_command(std::move(command), deadline);
-  if (!reply) record_rare_branch("router reached another process than it had verified");
+  if (has_error_code(reply, ErrorCode::kPermissionDenied)) {
+    pool_.directory_.set_link_refusal(
+        *node_, fmt::format("LINK needs a --user with the right monitor or replicate; {}", reply.error().message));
+  } else if (!reply) {
+    record_rare_branch("router reached another process than it had verified");
+  }
   FSTORE_CO_RETURN_IF_ERROR(reply);
+  pool_.directory_.set_link_refusal(*node_, {});
   co_return channel.release_stream();
 }
 
@@ -115,6 +121,7 @@ void Link::receive_bytes(std::string_view bytes) {
 void Link::receive_frame(const Frame& frame) {
   if (frame.type == FrameType::kDrain) {
     is_draining_ = true;
+    for (Upstream* upstream : list_upstreams()) upstream->receive_frame(frame);
   } else if (frame.type == FrameType::kSaturation) {
     is_saturated_ = frame.number != 0;
   } else if (frame.type == FrameType::kLogout) {
@@ -133,10 +140,15 @@ void Link::handle_end_of_stream(const Error* /*failure*/) {
   fail(Failure::kLost);
 }
 
+std::vector<Upstream*> Link::list_upstreams() const {
+  std::vector<Upstream*> upstreams;
+  for (const auto& [id, upstream] : upstreams_) upstreams.push_back(upstream.get());
+  return upstreams;
+}
+
 void Link::fail(Failure failure) {
   if (is_closed_) return;
-  std::vector<Upstream*> upstreams;  // An owner can close others.
-  for (const auto& [id, upstream] : upstreams_) upstreams.push_back(upstream.get());
+  const std::vector<Upstream*> upstreams = list_upstreams();
   if (failure == Failure::kLost) {
     is_closed_ = true;
     const uint64_t transmitted_offset = flushed_bytes_ - (stream_ ? stream_->get_untransmitted_bytes() : 0);

@@ -53,6 +53,8 @@ class Link final : private Stream::Handler {
   void receive_bytes(std::string_view bytes) override;
   void handle_end_of_stream(const Error* failure) override;
   void receive_frame(const Frame& frame);
+  // A copy, since the owner of one can close others.
+  [[nodiscard]] std::vector<Upstream*> list_upstreams() const;
   void send_ping();
   [[nodiscard]] uint64_t get_output_offset() const { return flushed_bytes_ + output_.size(); }
 

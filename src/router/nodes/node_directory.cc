@@ -13,10 +13,8 @@ namespace {
 constexpr Duration kUncappedEjectionDelay = 250ms;
 // Its outstanding reads are then repeated. An overloaded node has thousands, and pauses between its rounds over them.
 constexpr Duration kEjectionDelayPerRead = 50us;
-// Writes on the old primary become indeterminate this long after the term has risen.
+// Replaces kSupersessionDelay for an old primary that is silent.
 constexpr Duration kSilentSupersessionDelay = 100ms;
-// The same if it still answers. In a planned switchover, it refuses the writes that it holds once it has read the root.
-constexpr Duration kSupersessionDelay = 1500ms;
 // The default --write-timeout. A longer absence of the primary is an outage, even if it was planned.
 constexpr Duration kMaxSwitchoverDuration = 10s;
 // The choice of the database waits this long for seeds that have neither answered nor failed.
@@ -46,6 +44,12 @@ Position NodeDirectory::get_highest_position() const {
 void NodeDirectory::record_write_refusal(Backend& node) {
   if (!std::exchange(node.has_refused_write, true)) update_ranks();
   request_reports();
+}
+
+void NodeDirectory::set_link_refusal(Backend& node, std::string refusal) {
+  if (node.link_refusal == refusal) return;
+  node.link_refusal = std::move(refusal);
+  update_ranks();
 }
 
 void NodeDirectory::request_reports() {
@@ -89,7 +93,8 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
   verify_linked_nodes();
   revoke_untrusted_nodes();
   if (node.is_verified()) {
-    log_problem(node, node.report.reader_count > 0 ? "" : "it runs fstore 0.4.0; upgrade the nodes before the routers");
+    log_problem(node, node.report.reader_count > 0 ? node.link_refusal
+                                                   : "it runs fstore 0.4.0; upgrade the nodes before the routers");
   } else if (get_current_time() - entry.first_report_time > kNodeTimeout) {
     log_problem(node, describe_distrust(node.report));
   }
@@ -217,8 +222,10 @@ void NodeDirectory::update_ranks() {
     if (node.is_usable() && node.report.is_primary && node.report.term == term_ && !node.report.is_draining &&
         !node.is_silent && !node.has_refused_write) {
       primary_ = &node;
-      if (node.report.node_id != last_primary_id_ || term_ != last_primary_term_)
+      if (node.report.node_id != last_primary_id_ || term_ != last_primary_term_) {
+        ++primary_epoch_;
         primary_start_position_ = node.report.position;
+      }
       last_primary_id_ = node.report.node_id;
       last_primary_term_ = term_;
     }

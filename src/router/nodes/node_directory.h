@@ -8,6 +8,10 @@
 
 namespace fstore::router {
 
+// Writes on the old primary become indeterminate this long after the term has risen. In a planned switchover, it
+// refuses the writes that it holds once it has read the root.
+inline constexpr Duration kSupersessionDelay = 1500ms;
+
 // Why the requests on a stream may get no reply.
 enum class Failure : uint8_t {
   kEjected,       // The node has been silent for some milliseconds.
@@ -41,13 +45,19 @@ class NodeDirectory final : private NodeProber::Observer {
   [[nodiscard]] TimePoint get_primary_loss_time() const { return primary_loss_time_; }
   [[nodiscard]] TimePoint get_node_loss_time() const { return node_loss_time_; }
   [[nodiscard]] Position get_highest_position() const;
-  // The position in the first report of the last primary. Only lower ones can be from another history.
-  [[nodiscard]] Position get_primary_start_position() const { return primary_start_position_; }
+  // Counts the changes of the primary. Unlike the term, it also rises with each rollback of the store.
+  [[nodiscard]] uint32_t get_primary_epoch() const { return primary_epoch_; }
+  // The present epoch, or 0 if a reply of `node` at `position` may be from the history of an earlier primary.
+  [[nodiscard]] uint32_t get_reply_epoch(const Backend& node, Position position) const {
+    return node.report.term >= last_primary_term_ && position >= primary_start_position_ ? primary_epoch_ : 0;
+  }
   [[nodiscard]] const Backends& get_backends() const { return backends_; }
 
   void suspect_silence(const Backend& node, TimePoint now) { entries_[node.index]->prober.suspect_silence(now); }
   // `node` gets no writes until it has reported again.
   void record_write_refusal(Backend& node);
+  // `node` is unusable until a call with an empty `refusal`.
+  void set_link_refusal(Backend& node, std::string refusal);
   // Called while a request waits for a node.
   void request_reports();
 
@@ -94,8 +104,9 @@ class NodeDirectory final : private NodeProber::Observer {
   TimePoint start_time_ = get_current_time();
   NodeId last_primary_id_ = 0;
   Term last_primary_term_ = 0;
-  Position primary_start_position_ = 0;
-  Term handover_term_ = 0;  // That of the successor, as a stopping primary has reported it.
+  uint32_t primary_epoch_ = 0;
+  Position primary_start_position_ = 0;  // In the first report of the last primary.
+  Term handover_term_ = 0;               // That of the successor, as a stopping primary has reported it.
   TimePoint primary_loss_time_ = kDistantPast;
   TimePoint node_loss_time_ = kDistantPast;
   TaskGroup tasks_;

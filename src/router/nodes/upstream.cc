@@ -74,6 +74,8 @@ void Upstream::flush_output() {
 
 bool Upstream::was_connected() const { return link_.is_connected() && max_received_bytes_ > bind_offset_; }
 
+bool Upstream::is_draining() const { return link_.is_draining(); }
+
 bool Upstream::has_received_noauth() const { return has_received_noauth_ || is_error(incomplete_reply_, "NOAUTH"); }
 
 bool Upstream::has_low_latency(const Attempt& attempt) const {
@@ -98,6 +100,10 @@ void Upstream::extend_window() {
   if (const size_t increment_bytes = window_.take_increment(0, link_.max_window_bytes_)) {
     link_.send_frame({FrameType::kWindow, id_, increment_bytes});
   }
+}
+
+void Upstream::report_progress(size_t byte_count) {
+  if (!is_receiving_ && !attempts_.empty() && byte_count > 0) link_.send_frame({FrameType::kProgress, id_, byte_count});
 }
 
 void Upstream::set_client_host(std::string_view host) { link_.send_frame({FrameType::kClientHost, id_, 0, host}); }

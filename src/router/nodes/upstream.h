@@ -38,7 +38,7 @@ class Upstream {
     [[nodiscard]] virtual bool needs_reply(const Attempt& attempt) const = 0;
     // Does not release `upstream`. `reply` is empty if it was skipped, and valid until resume_session() returns.
     virtual void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) = 0;
-    // Follows the replies that were received together, and progress in sending.
+    // Follows the replies that were received together, progress in sending, and a change of is_draining().
     virtual void resume_session() = 0;
     // A node has applied CLIENT KILL to the stream. Releases all upstreams of the session.
     virtual void close_session() = 0;
@@ -55,6 +55,8 @@ class Upstream {
   [[nodiscard]] const boost::circular_buffer<Attempt>& get_attempts() const { return attempts_; }
   // False if the node cannot have received any of the attempts.
   [[nodiscard]] bool was_connected() const;
+  // True if the node is about to close the link, and to discard the replies that are held back.
+  [[nodiscard]] bool is_draining() const;
   // True if the reply to an attempt has begun with NOAUTH. The node then executes none of the remaining attempts.
   [[nodiscard]] bool has_received_noauth() const;
   // True if NOAUTH means that the node has revoked a handle. Whether the password is still valid shows on another
@@ -82,6 +84,8 @@ class Upstream {
   void flush_output();
   // While `is_receiving` is false, at most the remaining window arrives.
   void set_receiving(bool is_receiving);
+  // The owner's client has received `byte_count` bytes, so the node does not count a closed window as a stall.
+  void report_progress(size_t byte_count);
   // The node then limits wrong passwords by the host of the client, and not by that of the router.
   void set_client_host(std::string_view host);
   // No read of this stream waits for longer than the default of WAIT from now on.

@@ -123,7 +123,12 @@ Task<> UpstreamPool::run_periodic_work() {
     co_await sleep_for(kPeriod);
     update_time();
     for (const auto& node : directory_.get_backends()) check_links(*node);
-    if (period_count % (kAccountCheckInterval / kPeriod) == 0) expire_accounts();
+    if (period_count % (kAccountCheckInterval / kPeriod) != 0) continue;
+    expire_accounts();
+    // The router's user may have got the right meanwhile.
+    for (const auto& node : directory_.get_backends()) {
+      if (!node->link_refusal.empty() && node->is_connected && node->is_verified()) add_link(*node);
+    }
   }
 }
 

@@ -86,6 +86,7 @@ void ClientSession::advance() {
   const size_t output_bytes = unsent_bytes_ + pipeline.flush_output(*stream_);
   unsent_bytes_ = stream_->get_unsent_bytes();
   BufferLimiter::record_transfer(*this, output_bytes - unsent_bytes_);
+  dispatcher_.visit_upstreams([&](Upstream& upstream) { upstream.report_progress(output_bytes - unsent_bytes_); });
 
   const bool has_more_requests = !dispatcher_.is_closing() && !(is_input_closed_ && is_input_incomplete_);
   if (!has_more_requests && pipeline.is_empty() && unsent_bytes_ == 0) return finish_session();
@@ -189,15 +190,19 @@ void ClientSession::update_flow_control() {
                          has_finished_request, context.get_time());
 
   // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
-  // That of a write without values is smaller than the request that it releases, so it never waits.
+  // That of a write without values is smaller than the request that it releases, so it never waits. One with values
+  // waits only for its client: on the primary, it holds memory that the writes of the session with the turn may need.
   const bool has_writes = dispatcher_.has_writes();
   const bool has_small_replies = has_writes && !dispatcher_.expects_written_values();
-  const bool admits_next_reply = has_small_replies || (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
+  const bool admits_next_reply =
+      has_small_replies || ((has_writes || buffers.can_grow(*this)) && unsent_bytes_ < kMaxUnsentBytes);
   if (!admits_next_reply) dispatcher_.cancel_hedges();
   const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {
     const bool is_next = upstream.get_attempts().empty() || upstream.get_attempts().front().sequence <= first_sequence;
-    upstream.set_receiving(is_next ? admits_next_reply : admits_later_replies);
+    // Unlike a read, a write cannot be repeated on another node.
+    const bool admits_last_replies = has_writes && upstream.is_draining() && !buffers.is_exceeded();
+    upstream.set_receiving(admits_last_replies || (is_next ? admits_next_reply : admits_later_replies));
   });
   stream_->set_receiving(needs_input());
 }

@@ -203,9 +203,8 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
     if (const Position token = std::max(options.get_client_token(), attempt.session_token); token < min_position) {
       options.token = token;
     }
-    if (const Position start = context_.directory.get_primary_start_position();
-        session_.position.has_unverified(start)) {
-      unverified_positions = session_.position.list_unverified(start);
+    if (const uint32_t epoch = context_.directory.get_primary_epoch(); session_.position.has_unverified(epoch)) {
+      unverified_positions = session_.position.list_unverified(epoch);
       attempt.verified_position = unverified_positions.back();
       attempt.reply_count += static_cast<uint32_t>(unverified_positions.size());
     }
@@ -257,6 +256,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   if (request->position) {
     node.position = std::max(node.position, *request->position);
     request->verified_position = attempt.verified_position;
+    request->primary_epoch = context_.directory.get_reply_epoch(node, *request->position);
     if (!request->is_log_command()) has_new_login_ = false;
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
     if (request->type == RequestType::kLogRead &&
@@ -466,8 +466,7 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
 
 void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply) {
   if (request.position) {
-    session_.position.record_reply(*request.position, context_.directory.get_primary_start_position(),
-                                   request.verified_position);
+    session_.position.record_reply(*request.position, request.primary_epoch, request.verified_position);
     context_.delivered_positions.record_position(request.tenants, *request.position);
     session_.proof_time = std::max(session_.proof_time, request.proof_time);
     has_delivered_read_ = has_delivered_read_ || !request.is_log_command();

@@ -78,6 +78,7 @@ struct RoutedRequest {
   TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.
   TimePoint reply_deadline = kNoDeadline;  // After it, `reply` no longer satisfies MAXSTALE.
   std::optional<Position> position;        // Of `reply`.
+  uint32_t primary_epoch = 0;              // NodeDirectory::get_reply_epoch() when `reply` arrived.
 };
 
 }  // namespace fstore::router

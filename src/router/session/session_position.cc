@@ -19,18 +19,20 @@ std::string_view take_reply(std::string_view& replies) {
 
 }  // namespace
 
-std::vector<Position> SessionPosition::list_unverified(Position start_position) const {
+std::vector<Position> SessionPosition::list_unverified(uint32_t epoch) const {
   std::vector<Position> positions = passed_positions_;
-  if (precedes(start_position)) positions.push_back(highest_);
+  if (is_from_other_epoch(epoch)) positions.push_back(highest_);
   return positions;
 }
 
-void SessionPosition::record_reply(Position position, Position start_position, Position verified_position) {
-  if (position >= start_position) {
-    if (precedes(start_position)) passed_positions_.push_back(highest_);
-    std::erase_if(passed_positions_, [&](Position passed) { return passed <= verified_position; });
+void SessionPosition::record_reply(Position position, uint32_t reply_epoch, Position verified_position) {
+  if (position > highest_ || (position == highest_ && reply_epoch > epoch_)) {
+    if (is_from_other_epoch(reply_epoch)) passed_positions_.push_back(highest_);
+    highest_ = position;
+    epoch_ = reply_epoch;
   }
-  highest_ = std::max(highest_, position);
+  if (reply_epoch == 0) return;
+  std::erase_if(passed_positions_, [&](Position passed) { return passed <= std::min(verified_position, position); });
 }
 
 void append_verification(Position position, std::string& output) {

@@ -60,6 +60,7 @@ std::optional<std::string_view> WriteForwarder::check_waiting_write(RoutedReques
   if (context_.is_stopping) return kStoppingReply;
   // The primary would count the timeout of each write that is queued behind a read from the start.
   if (request.arrival_time < timeout_time_) return "-UNAVAILABLE an earlier write of this pipeline has timed out\r\n";
+  if (sent_count_ > 0 && upstream_->was_held_back()) return std::nullopt;  // It waits for the client.
   const Backend* primary = context_.directory.get_primary();
   if (!outage_start_time_) {
     outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
@@ -121,6 +122,7 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   request.position = find_position(result);
   Backend& node = upstream.get_node();
   node.position = std::max(node.position, request.position.value_or(0));
+  request.primary_epoch = context_.directory.get_reply_epoch(node, request.position.value_or(0));
   // Whatever the write has waited for, the primary ends that wait near --write-timeout.
   if ((is_error(result, "INDETERMINATE") || classify_error(result) == RetryCause::kOverloaded) &&
       !is_role_refusal(result) && context_.get_time() - attempt.send_time >= node.report.write_timeout / 2) {
@@ -178,6 +180,9 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
   const bool has_lost_store = node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout;
   if (is_outage_over_limit || (idle_time > kPrimaryTimeout && has_lost_store)) {
     handle_failure(upstream, Failure::kTimeout);
+  } else if (upstream.was_held_back() && upstream_term_ < context_.directory.get_term() &&
+             idle_time >= kSupersessionDelay) {
+    resolve_attempts(upstream, Failure::kSuperseded);
   } else if (idle_time > write_timeout) {
     handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
   }
@@ -185,7 +190,13 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
 
 void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kEjected && upstream.was_connected()) return;
-  if (failure == Failure::kSuperseded && upstream_term_ >= context_.directory.get_term()) return;
+  // The replies of a stream that was held back may be waiting for its window, so handle_delay() measures its silence.
+  if (failure == Failure::kSuperseded && (upstream_term_ >= context_.directory.get_term() || upstream.was_held_back()))
+    return;
+  resolve_attempts(upstream, failure);
+}
+
+void WriteForwarder::resolve_attempts(Upstream& upstream, Failure failure) {
   // After a timeout the stream stays open: if its replies do arrive, later writes can no longer overtake.
   const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
   if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
@@ -233,7 +244,7 @@ void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) 
 
 void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
   const Position position = request.position.value_or(0);
-  session_.position.record_reply(position, context_.directory.get_primary_start_position());
+  session_.position.record_reply(position, request.primary_epoch);
   context_.delivered_positions.record_position(request.tenants, position);
   session_.command_end_time = context_.get_time();
   session_.pipeline.append_output(request.reply);

@@ -33,6 +33,8 @@ class WriteForwarder final : private Upstream::Owner {
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);
   void cancel_overdue_transfer();
+  // Answers or repeats the writes of `upstream`.
+  void resolve_attempts(Upstream& upstream, Failure failure);
   // The error for a write that cannot be sent, or nothing while it waits.
   [[nodiscard]] std::optional<std::string_view> check_waiting_write(RoutedRequest& request);
   // `attempt` of `request` was refused or not transmitted.

@@ -41,6 +41,7 @@ enum class FrameType : uint8_t {
   kSaturation,    // From the node, after a change. `number` is 1 while the link's thread or socket has no idle time.
   kClientHost,    // From the router. `bytes` are the IP address of the stream's client, until the next kRebind.
   kKill,          // From the node, before kClose and with the same `number`. CLIENT KILL has matched the stream.
+  kProgress,      // From the router, while it withholds the window. The stream's client has received `number` bytes.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

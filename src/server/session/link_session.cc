@@ -111,6 +111,9 @@ bool LinkSession::receive_frame(const Frame& frame) {
         synchronize_stream(*stream);
       }
       return true;
+    case FrameType::kProgress:
+      if (Stream* stream = find_stream()) stream->record_progress(frame.number);
+      return true;
     case FrameType::kOpen:
       if (entry != streams_.end()) return false;
       open_stream(frame.id, StreamBinding::decode(frame.number));
