@@ -311,7 +311,7 @@ void RouterTest::receive_frame(FakeNode& node, FakeNode::Link& link, const Frame
     stream.receive_bytes({});
   } else if (frame.type == FrameType::kShortenWaits) {
     on_request_({&node, &stream.connection, "(shorten waits)"});
-  } else if (frame.type == FrameType::kClientHost) {
+  } else if (frame.type == FrameType::kClientHost || frame.type == FrameType::kProgress) {
     return;
   } else if (frame.type == FrameType::kClose) {
     link.streams.erase(entry);
