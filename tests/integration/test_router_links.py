@@ -92,6 +92,32 @@ def test_client_kill_on_a_node_closes_the_routed_connection(secure):
     assert other_client.receive()[2] is None
 
 
+def kill_stream_by_id(secure):
+    """Returns the reply to CLIENT KILL, and the first line that the stream's client then receives."""
+    primary = secure.start_primary()
+    client = secure.connect(start_secure_router(secure, primary).port, "shop2")
+    operator = secure.connect(primary.port, "admin")
+    client.send("ROW.GET", "shop2:orders", "key", "AFTER", 1, *WAIT)
+
+    def find_waiting_read():
+        return re.search(rb"^id=(\d+) .*idle=[1-9].* user=shop2$", operator.call("CLIENT", "LIST"), re.MULTILINE)
+
+    kill_count = operator.call("CLIENT", "KILL", "ID", wait_until(find_waiting_read, "the read waits on the node")[1])
+    operator.write("TABLE.CREATE", "shop2:orders")
+    return kill_count, client.stream.readline()
+
+
+def test_client_kill_with_only_an_id_closes_no_routed_connection(secure):
+    """The stream may have had another client when the operator saw its id."""
+    assert kill_stream_by_id(secure)[1] == b"*3\r\n"
+
+
+@pytest.mark.xfail(reason="CLIENT KILL ID counts a router's stream that it does not close", strict=True)
+def test_client_kill_counts_only_closed_streams(secure):
+    kill_count, line = kill_stream_by_id(secure)
+    assert kill_count == (0 if line else 1)
+
+
 def test_slow_log_of_a_router_with_users_has_no_keys(secure):
     """The router cannot know whether the caller may still read the table."""
     primary = secure.start_primary()

@@ -114,11 +114,13 @@ class DiagnosticCommand {
     const Result<ClientFilter> filter = parse_kill_filter();
     FSTORE_RETURN_IF_ERROR(filter);
     const std::vector<Match> matches = find_clients(*filter, Right::kPromote);
+    // A stream keeps its id when it passes to another routed client, so an id alone closes no stream.
+    const bool closes_streams = filter->ids.empty() || filter->user || !has_right(Right::kPromote);
     for (const auto& [entry, identity] : matches) {
       if (entry->get_id() == caller_.client.id) {
         reply_.closes_connection = true;
       } else {
-        entry->disconnect(identity.user);
+        entry->disconnect(closes_streams ? identity.user : std::string());
       }
     }
     const bool has_only_address = arguments_.size() == 3;

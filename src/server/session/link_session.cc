@@ -230,7 +230,7 @@ void LinkSession::close_stream(Stream& stream, std::optional<FrameType> notice) 
 
 void LinkSession::kill_stream(StreamId id, std::string_view user) {
   const auto entry = streams_.find(id);
-  if (entry == streams_.end() || entry->second->session.get_login().get_user_name() != user) return;
+  if (entry == streams_.end() || user.empty() || entry->second->session.get_login().get_user_name() != user) return;
   send_frame({FrameType::kKill, id, entry->second->passed_bytes});
   close_stream(*entry->second, FrameType::kClose);
 }
