@@ -66,10 +66,9 @@ def test_repair_names_a_lost_pack_that_the_log_attaches(cluster):
 @pytest.mark.parametrize("is_imported", [False, True])
 def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imported):
     """Nodes would hold the log of the whole history in memory, and the copier would suspect a rollback."""
-    primary = cluster.start_primary(create_history="24h", **FAST_COLLECTION)
+    primary = cluster.start_primary(create_history="24h", checkpoint_interval="50ms", retention="1h")
     client = primary.connect()
     client.write("TABLE.CREATE", "orders")
-    first_backups = list_root_backups(cluster)
     if is_imported:
         import_table(cluster, b"products")
     else:
@@ -78,15 +77,19 @@ def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imp
     for index in range(8):
         position = client.write("TABLE.CREATE", f"new{index}")
         primary.wait_for_checkpoint(position)
-    wait_until(lambda: not any(map(cluster.store.find_object, first_backups)), "the first backups are collected")
+    assert primary.stop() == 0
+    # The plan also compares the checkpoints of the root's backups, so those that a collector would delete must go.
+    first_backups = list_root_backups(cluster)
+    primary = cluster.start_primary(retention="1h")
+    wait_until(lambda: set(list_root_backups(cluster)) - set(first_backups), "the new term has a backup")
     copier = Copier(cluster, standby)
     copier.wait_for_position(position, "checkpoint_position")
     assert copier.process.stop() == 0
-    primary.kill()
-    for key in ["root", lost_key]:
+    assert primary.stop() == 0
+    for key in ["root", lost_key, *first_backups]:
         cluster.store.delete_object(key)
 
-    diagnosis = repair_database(cluster)
+    diagnosis = run_successfully(cluster, "repair", apply=True)
     assert lost_key in diagnosis
     assert "bytes of log in memory" not in diagnosis
     copier.process.restart()
@@ -102,9 +105,9 @@ def test_history_is_thinned_after_a_repair_that_follows_an_import(cluster):
     import_table(cluster, b"first")
     run_successfully(cluster, "import", commit=import_id)
     primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", 1, "paid"))
-    primary.kill()
+    assert primary.stop() == 0
     cluster.store.delete_object("root")
-    repair_database(cluster)
+    run_successfully(cluster, "repair", apply=True)
 
     primary = cluster.start_primary(checkpoint_interval="50ms")
     import_table(cluster, b"second")
