@@ -70,8 +70,8 @@ def test_write_does_not_wait_for_receiver_of_old_values(cluster, unreceived_coun
 
 
 def test_conflicting_transactions_copy_no_value(cluster):
-    """A copy for each transaction would be 125 GiB, which takes longer than the write timeout."""
-    client = cluster.start_primary(write_timeout="5s", **NODE_OPTIONS).connect()
+    """A copy for each transaction would be 250 GiB, which takes longer than the write timeout."""
+    client = cluster.start_primary(**NODE_OPTIONS).connect()
     client.write("TABLE.CREATE", "pages")
     client.write("ROW.PUT", "pages", "home", bytes(16 << 20), "version", "2")
     transaction = [

@@ -13,6 +13,8 @@ namespace {
 using Type = Request::Type;
 using Elements = std::vector<std::optional<std::string_view>>;
 
+constexpr Duration kUsualProbeDelay = 30ms;
+
 bool is_one_of(std::string_view code, std::initializer_list<std::string_view> codes) {
   return std::ranges::find(codes, code) != codes.end();
 }
@@ -320,13 +322,21 @@ class HistoryChecker {
     return std::nullopt;
   }
 
-  // Outside a snapshot, it counts from a clock that is not before the log time.
+  // Outside a snapshot, it counts from a clock that is not before the log time. That clock is ahead of the true time by
+  // the delay of a probe, which faults make arbitrarily long, so check_seeds() bounds the share of such runs.
   [[nodiscard]] bool is_expected_time_to_live(const Request::RowName& row, Position position, int64_t ms,
-                                              bool is_in_snapshot) const {
+                                              bool is_in_snapshot, TimePoint reply_time) const {
     const auto* stored = model_.find_row(model_.find_table(row.table, position).value(), row.key, position, position);
     if (stored == nullptr || stored->deadline_ms == kNoDeadlineMs) return ms == (stored != nullptr ? -1 : -2);
     const auto max_ms = static_cast<int64_t>(stored->deadline_ms - model_.get_log_time_ms(position));
-    return is_in_snapshot ? ms == max_ms : ms >= 0 && ms <= max_ms;
+    if (is_in_snapshot) return ms == max_ms;
+    const ClockTolerances& tolerances = store_.get_clock_tolerances();
+    const Duration max_time =
+        reply_time.time_since_epoch() + std::max(tolerances.early, tolerances.late) + kUsualProbeDelay;
+    const int64_t min_ms = static_cast<int64_t>(stored->deadline_ms) - to_milliseconds(max_time);
+    if (min_ms > 0) record_rare_branch("time to live has a lower bound");
+    if (ms < min_ms) record_rare_branch("time to live is below its lower bound");
+    return ms >= 0 && ms <= max_ms;
   }
 
   void check_read(const Event& event) {
@@ -359,7 +369,7 @@ class HistoryChecker {
     require_condition(event,
                       request.is_time_to_live
                           ? is_expected_time_to_live(request.rows.front(), *position, fields[2].integer,
-                                                     session.pinned_position.has_value())
+                                                     session.pinned_position.has_value(), response.reply_time)
                           : is_expected_result(request, fields[2], *expected),
                       "read-result");
     const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);

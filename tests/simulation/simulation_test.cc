@@ -116,6 +116,7 @@ constexpr std::array kExpectedBranches = {
     "takeover on request during a compaction",
     "checkpoint adopted while a segment is applied",
     "segment applied in slices",
+    "time to live has a lower bound",
     "transaction validated in slices",
     "write suspended for a page",
     "write waits for a large transaction",
@@ -131,6 +132,7 @@ void check_seeds(absl::FunctionRef<SimulationResult(uint64_t, spdlog::level::lev
                  absl::FunctionRef<uint64_t(uint64_t)> get_seed, uint64_t seed_count, uint64_t replayed_count,
                  std::set<std::string> missing_branches) {
   if (FSTORE_IS_SANITIZED) missing_branches.clear();  // Too few seeds for the rarest branches.
+  std::map<std::string, uint64_t> seed_counts;        // By branch.
   for (uint64_t index = 0; index < (missing_branches.empty() ? 1 : kMaxSeedFactor) * seed_count; ++index) {
     const uint64_t seed = get_seed(index);
     std::cout << "seed " << seed << ' ' << std::flush;  // Identifies the seed after a crash.
@@ -139,11 +141,16 @@ void check_seeds(absl::FunctionRef<SimulationResult(uint64_t, spdlog::level::lev
       FAIL() << violation->check << ": " << violation->message << "\nReplay: fstore_simulator " << seed
              << " --log-level debug";
     }
-    for (const auto& [branch, count] : result.branch_counts) missing_branches.erase(branch);
+    for (const auto& [branch, count] : result.branch_counts) {
+      missing_branches.erase(branch);
+      ++seed_counts[branch];
+    }
     if (index >= replayed_count) continue;
     EXPECT_EQ(run_seed(seed, spdlog::level::off).digest, result.digest) << "seed " << seed;
   }
   EXPECT_THAT(missing_branches, testing::IsEmpty());
+  EXPECT_LE(seed_counts["time to live is below its lower bound"],
+            3 + seed_counts["time to live has a lower bound"] / 5);
 }
 
 // The even blocks of seeds have no routers, and the odd ones have.
