@@ -56,14 +56,11 @@ def call_until_decided(connect: Any, *command: Argument) -> Any:
 def find_copied_position(call: Any) -> int:
     """Follows the gaps of a copy, which may be that of another copy, back to the position of the first source."""
     position: int = call("TABLE.LIST")[0]
-    while position > MIN_COPY_GAP:
+    # The terms of the first source begin at the time in microseconds, and a copy begins at least MIN_COPY_GAP later.
+    while position > time.time() * 1e6 + MIN_COPY_GAP // 2:
         reply = call("TABLE.LIST", "AFTER", position - MIN_COPY_GAP // 2)
-        if get_error_code(reply) != "DIVERGED":
-            break
-        gap_start = int(re.findall(r"was copied.* at position (\d+)", reply.text)[0])
-        if position - gap_start > 2 * MIN_COPY_GAP:  # The gap of the source's second term.
-            break
-        position = gap_start
+        assert get_error_code(reply) == "DIVERGED", reply
+        position = int(re.findall(r"was copied.* at position (\d+)", reply.text)[0])
     return position
 
 

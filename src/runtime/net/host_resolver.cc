@@ -29,9 +29,7 @@ bool has_numeric_host(const std::string& address) {
 class HostResolver::State : public std::enable_shared_from_this<State> {
  public:
   explicit State(std::string address)
-      : address_(std::move(address)),
-        is_numeric_(has_numeric_host(address_)),
-        result_(make_timeout_error()) {
+      : address_(std::move(address)), is_numeric_(has_numeric_host(address_)), result_(make_timeout_error()) {
     if (is_numeric_) look_up_addresses();
   }
 
