@@ -21,3 +21,7 @@ A missing last segment looks the same whether it was lost or discarded. A whole 
 **Cost.** A purge reads each needed object that has old versions, and `purges`. After a restart, a node's first erasure takes one small GET and one disk read for each cached pack after term 1. Neither was measured at scale.
 
 **Tests.** `tests/faults/test_purge_of_versioned_bucket.py`, `tests/faults/test_purge_deadlines.py`, `tests/integration/test_purge_of_reused_disks.py`, and `FirstHotSetOmitsSamplesThatAPurgeMayHaveMissed`.
+
+**Regression.** An independent tester (a model) found that a clock that was an hour behind for 3 s also re-dated the newest kept checkpoint, permanently, so `--at` refused correct times as ambiguous.
+The wall clock alone cannot tell "was ahead" from "is behind". The store's `Date` must now put the time in the future too, and the later of the two clocks gives the new time.
+So a store without `Date`, or with a clock that is as far ahead, gets no correction. Test: `tests/faults/test_slow_clock_on_idle_primary.py`.

@@ -134,7 +134,12 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   if (policy.is_checkpoint_due(root) || lacks_intact_checkpoint(root)) {
     std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
   }
-  policy.correct_future_time(root);
+  // The wall clock may be behind, so the store's clock must also put the time in the future.
+  if (const std::optional<TimeRange> store_time = context_.store.get_dates().find_range(get_current_time());
+      store_time && !root.history.checkpoints.empty() && root.history.checkpoints.back().time_ms > store_time->max_ms) {
+    const uint64_t latest_time_ms = std::max(get_wall_time_ms(), store_time->min_ms);
+    HistoryPolicy(window_ms, latest_time_ms, options_.kept_checkpoint_interval).correct_future_time(root);
+  }
   const Duration window = std::chrono::milliseconds(window_ms);
   const uint64_t expired_id = std::max({released_end_id_, ages_.find_newest_checkpoint(root.history, window),
                                         purge_deadlines_.find_newest_checkpoint(root.history, window)});
