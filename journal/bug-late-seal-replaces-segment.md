@@ -21,3 +21,7 @@ Readers take a seal with a copy for the segment. A candidate that follows an unf
 **Limits.** A full store gets no copy. `fstore inspect` and `fstore repair` do not read copies, so they report such a seal as damage until the next checkpoint.
 
 **Test.** `test_late_seal_does_not_erase_the_segment_in_its_slot` in `tests/faults/test_ignored_conditions.py`, and the simulation's fault `apply_late_seal`.
+
+**Regression.** An independent tester (a model) found that copies kept purged rows under a primary of 0.5.0: the tool of 0.5.0 reported success, and the new one waited until its timeout.
+`fstore purge` now deletes a copy that precedes the history once the primary has collected its segment. A copy beside a late seal still needs a new primary, and the purge does not report success until then.
+The tool of 0.5.0 cannot be changed, so the upgrade steps require the new one. Test: `tests/faults/test_purge_of_segment_copies.py`.

@@ -79,7 +79,25 @@ class DeletionWaiter {
         return remainder.keys.size() < kMaxKeyCount;
       }));
     }
+    co_await delete_orphaned_copies(remainder.keys);
     co_return remainder;
+  }
+
+  // A primary of version 0.5.0 collects a segment, but not its copy. The next listing shows whether a deletion failed.
+  Task<> delete_orphaned_copies(const std::vector<std::string>& keys) {
+    for (const std::string& key : keys) {
+      const std::optional<LogSlot> slot = parse_segment_copy_key(key);
+      if (!slot || *slot >= root_.get_oldest_log_slot()) continue;
+      const std::string segment_key = get_log_key(*slot);
+      if (std::ranges::find(keys, segment_key) != keys.end()) continue;
+      // `keys` omits seals, and a reader takes a seal with a copy for the segment.
+      const Result<StoredObject> segment = co_await store_.get_object({segment_key});
+      if (!has_error_code(segment, ErrorCode::kNotFound)) continue;
+      if (const Status status = co_await store_.delete_object(key); !status) {
+        spdlog::warn("deleting '{}', which a primary of 0.5.0 does not collect: {}", key, status.error().message);
+        co_return;
+      }
+    }
   }
 
   Task<Status> update_catalog() {
