@@ -13,3 +13,6 @@ Pacing by the tool alone was rejected, because a step has tens of MiB.
 **Cost.** A primary of 0.5.0 refuses `RATE`, and the tool then omits it. A cancelled merge starts again from the first key. The sweep of expired rows is still one item for each table.
 
 **Test.** `tests/integration/test_purge_rate.py`.
+
+**Regression.** An independent tester (a model) found that a purge of 0.5.0 made no progress after an interrupted one. Its requests have no `RATE`, so they kept the merge alive without refilling its allowance.
+Such a request now counts as the highest rate. Test: `test_released_tool_continues_an_interrupted_merge`.

@@ -50,3 +50,13 @@ def test_timeout_allows_a_merge_that_progresses(cluster, primary):
     purge = start_command(cluster, "purge", rate="32KiB", timeout="6s")
     wait_until(lambda: purge.read_log().count("merging tables") >= 5, "the merge outlasts --timeout")
     purge.assert_running()
+
+
+@pytest.mark.released
+def test_released_tool_continues_an_interrupted_merge(cluster, primary, released_binary):
+    old_keys = set(cluster.store.list_objects("packs/"))
+    purge = start_command(cluster, "purge", rate="64KiB")
+    wait_until(lambda: set(cluster.store.list_objects("packs/")) - old_keys, "the primary merges")
+    purge.kill()
+    cluster.binary = released_binary
+    assert "no longer holds" in run_successfully(cluster, "purge", timeout="15s")

@@ -77,10 +77,11 @@ std::vector<bool> PurgeWork::force_merges(const PurgeRequest& request) {
       const double seconds =
           merge.reply_time ? std::chrono::duration<double>(now - *merge.reply_time).count() : kInitialAllowanceSeconds;
       merge.reply_time = now;
-      if (const auto rate = static_cast<double>(std::min(request.bytes_per_second, kMaxBytesPerSecond)); rate > 0) {
-        backlog_.add_allowance(table, static_cast<uint64_t>(rate * std::min(seconds, kMaxAllowanceSeconds)),
-                               static_cast<uint64_t>(rate * kMaxAllowanceSeconds));
-      }
+      // A request without a rate must also refill the allowance that an earlier purge has exhausted.
+      const auto rate = static_cast<double>(
+          request.bytes_per_second == 0 ? kMaxBytesPerSecond : std::min(request.bytes_per_second, kMaxBytesPerSecond));
+      backlog_.add_allowance(table, static_cast<uint64_t>(rate * std::min(seconds, kMaxAllowanceSeconds)),
+                             static_cast<uint64_t>(rate * kMaxAllowanceSeconds));
     } else {
       merges_.erase(table);
     }
