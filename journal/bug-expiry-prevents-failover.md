@@ -13,3 +13,7 @@ The alternative was to ignore segments without clients' records. The notice for 
 **Cost.** A primary without followers reads one object twice a second while rows expire and no client writes. A partitioned promotable follower writes one a second while the log advances. A primary of 0.5.0 ignores the report.
 
 **Tests.** `test_isolated_primary_is_replaced_while_rows_expire` in `tests/faults/test_failure_detection.py`, and `ExpiringRowsTest` in `tests/cluster/node/failure_detection_test.cc`.
+
+**Review.** An independent tester (a model) showed that a partitioned candidate paused the expiry of a primary that clients wrote to, again and again, so reads of expired keys got `STALE`.
+A pause now starts only after half its length without a client's write, and ends at one. That delays the failover from a primary that was written to just before its partition by about 2 s at the default timeout.
+The test is `test_partition_does_not_pause_the_expiry_of_a_primary_that_clients_write_to`.

@@ -12,6 +12,9 @@ The delay is at most a minute with its jitter. A connected member gets additiona
 
 Counting sent bytes as progress would not cover the time in the kernel's buffers and in the sync, and log nodes of 0.5.0 report only whole batches.
 
-**Cost.** If two members hang during a batch of 60 MB, writes move after 6.5 s instead of 0.5 s. A member whose connection closes is noticed as before.
+**Cost.** If two members hang during a batch of 60 MB, writes move after up to 3.5 s instead of 0.5 s. A member whose connection closes is noticed as before.
 
 **Tests.** `tests/cluster/node/member_admission_test.cc`.
+
+**Review.** An independent tester (a model) silenced two log nodes during a record of 110 MB. Their 11 s exceeded the write timeout, so other clients' writes were indeterminate. The allowance is now at most 3 s,
+so a batch that needs longer on two links commits in the store. The test is `tests/faults/test_large_batch_on_silent_log_nodes.py`.

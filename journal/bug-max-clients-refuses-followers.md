@@ -11,3 +11,6 @@
 **Cost.** A rejected client gets its error after its first command, or after 0.25 s, and takes a TLS handshake first. Routers and tools are still rejected like clients.
 
 **Test.** `test_follower_subscribes_to_a_primary_at_max_clients` in `tests/faults/test_stream_gaps.py`.
+
+**Review.** An independent tester (a model) sent a write with the value `REPLICATE` above the limit. It was executed, and could then get the rejection, because the first input was only searched for that word.
+That input is now parsed, must have only `AUTH` and `REPLICATE`, and no other may follow. The test is `test_write_that_is_rejected_at_max_clients_changes_nothing`.

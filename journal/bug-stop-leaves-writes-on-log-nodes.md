@@ -16,3 +16,6 @@ Waiting without a limit was rejected: a supervisor's SIGKILL leaves no message, 
 **Cost.** A primary that hands over exits only after its successor has replaced the generation. In a store outage, a stop takes 20 s and ends with status 1.
 
 **Tests.** `tests/faults/test_stop_with_log_nodes.py`, and `GenerationRecoveryTest.DrainFailsIfTheStoreAcceptsNoUpload`.
+
+**Review.** An independent tester (a model) stopped a candidate whose claim the store refused, and it exited with 0. A node that is claiming when it is stopped now exits with 1 while the root has the earlier term and an open generation.
+The test is `test_stopped_candidate_whose_claim_is_not_stored_reports_the_unstored_writes`.

@@ -90,3 +90,18 @@ def test_follower_whose_logins_are_delayed_does_not_take_over(cluster):
     for _ in range(100):
         assert secure.get_info(follower)["term"] == secure.get_info(primary)["term"] == 1
         time.sleep(0.1)
+
+
+@pytest.mark.page_store
+def test_partition_does_not_pause_the_expiry_of_a_primary_that_clients_write_to(cluster):
+    primary = cluster.start_primary(use_proxies=True)
+    cluster.start_follower(promotable=True, failover_timeout="12s")
+    client = primary.connect()
+    commands = [["SET", f"session:{index}", "user", "PX", 250 * (index + 1)] for index in range(400)]
+    assert client.call_pipelined(commands) == ["OK"] * len(commands)
+    primary.peer_proxy.block()
+    for _ in range(8):
+        assert client.call("SET", "cart", "kettle") == "OK"
+        time.sleep(3)
+    assert "pausing expiry" not in primary.read_log()
+    assert primary.has_info(role="primary", term=1)

@@ -73,3 +73,19 @@ def test_follower_that_is_stopped_during_its_takeover_stores_the_log(cluster):
     cluster.page_store.set_faults()
     assert [primary.wait_for_exit(), follower.wait_for_exit()] == [0, 0]
     assert_store_is_complete(cluster)
+
+
+@pytest.mark.page_store
+def test_stopped_candidate_whose_claim_is_not_stored_reports_the_unstored_writes(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True)
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"]})
+    position = client.write("ROW.PUT", "t", "key", "value")
+    follower.wait_for_info(applied_position=position)
+    primary.kill()
+    wait_until(lambda: "taking over from term 1" in follower.read_log(), "the follower is taking over")
+    assert follower.stop() == 1
+    assert "may be only on the log nodes" in follower.read_log()

@@ -77,3 +77,17 @@ def test_first_follower_with_tls_serves_the_stored_log(cluster):
     follower = cluster.spawn_node("follower", **options)
     reader = wait_until(lambda: secure.connect(follower.port), "the follower listens")
     reader.read("TABLE.LIST", "AFTER", position, "WAIT", 5000)
+
+
+@pytest.mark.page_store
+def test_write_that_is_rejected_at_max_clients_changes_nothing(cluster):
+    primary = cluster.start_primary(max_clients=10)
+    monitor = primary.connect()
+    monitor.write("TABLE.CREATE", "jobs")
+
+    def is_client_rejected():
+        return primary.connect().call("PING") != "PONG" and monitor.get_info()["connected_clients"] == 10
+
+    wait_until(is_client_rejected, "clients hold all connections")
+    primary.connect().expect_error("ERR", "ROW.PUT", "jobs", "1", "REPLICATE")
+    assert monitor.read_latest("ROW.GET", "jobs", "1") is None

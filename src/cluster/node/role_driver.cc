@@ -359,6 +359,7 @@ void RoleDriver::answer_promotions(Status status) {
 
 Task<Status> RoleDriver::drain() {
   is_draining_ = true;
+  if (machine_.get_state() == kClaiming) is_drained_during_claim_ = true;
   const bool was_primary = components_.primary != nullptr;
   while (was_primary && ((components_.primary && machine_.get_state() != kStopped) || write_gate_.has_held_writes())) {
     co_await sleep_for(kSwitchoverTickInterval);
@@ -398,7 +399,9 @@ Status RoleDriver::check_log_is_stored() const {
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (!root || !root->has_open_generation(replica_.store.get_location())) return {};
   const bool has_claimed = root->term == last_claimed_term_ && root->primary_address == options_.advertise_address;
-  if (!has_claimed && root->generation.term != last_led_term_) return {};
+  // The store has not accepted the claim, so the primary that this node found missing has no successor.
+  const bool has_unstored_claim = is_drained_during_claim_ && root->term < last_claimed_term_;
+  if (!has_claimed && !has_unstored_claim && root->generation.term != last_led_term_) return {};
   return make_error(ErrorCode::kUnavailable,
                     "stopped before the store had the whole log: the writes after position {} may be only on the log "
                     "nodes {}; keep their disks, and start a primary to store them",

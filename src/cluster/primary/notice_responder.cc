@@ -47,15 +47,21 @@ Task<> pause_expiry_during_partitions(const NoticeContext& context) {
                                        context.get_write_time() < start_time;
     if (!has_only_expired_rows || context.get_reachability() == Reachability::kFollowers) continue;
     const std::optional<PartitionReport> report = co_await read_partition_report(context.replica.store, context.term);
-    if (!report || std::exchange(handled_nonce, report->nonce) == report->nonce) continue;
+    if (!report) continue;
+    // The pause covers two failover timeouts. The candidate does not take over while clients write more often than one.
+    const Duration pause = std::chrono::milliseconds(report->pause_ms);
+    const TimePoint write_time = context.get_write_time();
+    if (write_time > get_current_time() - pause / 2) continue;
+    if (std::exchange(handled_nonce, report->nonce) == report->nonce) continue;
     if (context.get_reachability() >= report->min_reachability) continue;
 
     record_rare_branch("expiry paused for a takeover");
     spdlog::warn("pausing expiry for up to {} ms: no follower reaches this node, and one asks to take over",
                  report->pause_ms);
-    const TimePoint end_time = get_current_time() + std::chrono::milliseconds(report->pause_ms);
+    const TimePoint end_time = get_current_time() + pause;
     context.primary.pause_expiry_until(end_time);
-    while (get_current_time() < end_time && context.get_reachability() < report->min_reachability) {
+    while (get_current_time() < end_time && context.get_reachability() < report->min_reachability &&
+           context.get_write_time() == write_time) {
       co_await sleep_for(kTakeoverNoticePollInterval);
     }
     context.primary.pause_expiry_until(kDistantPast);

@@ -18,6 +18,8 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kConnectTimeout = 2s;
 // A member acknowledges only whole batches, so it gets time for each at this rate of 10 MB/s.
 constexpr Duration kTransferTimePerByte = 100ns;
+// The writes behind the batch must still have time to commit in the store.
+constexpr Duration kMaxTransferTime = 3s;
 // Probes queue behind batches, so it allows for the largest batch at that rate.
 constexpr Duration kIdleTimeout = 15s;
 
@@ -61,7 +63,7 @@ void GenerationWriter::send_batches(Member& member) {
 void GenerationWriter::update_transfer_time(Member& member) const {
   const bool is_receiving = member.channel && !member.has_left && member.synced_count < member.sent_count;
   const size_t byte_count = is_receiving ? kept_batches_[member.synced_count - first_kept_index_].bytes->size() : 0;
-  member.transfer_time = kTransferTimePerByte * static_cast<int64_t>(byte_count);
+  member.transfer_time = std::min(kTransferTimePerByte * static_cast<int64_t>(byte_count), kMaxTransferTime);
 }
 
 Task<> GenerationWriter::run_member(Member& member) {

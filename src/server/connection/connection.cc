@@ -16,8 +16,18 @@ constexpr Duration kLingerTimeout = 30s;
 // For a reserved connection's first input, and then for its login.
 constexpr Duration kReservedInputTimeout = 250ms;
 constexpr Duration kReservedLoginTimeout = 3s;
-// A node sends it in one packet with its login.
-constexpr std::string_view kReplicateCommand = "$9\r\nREPLICATE\r\n";
+
+// True if `input` has only a login and REPLICATE, which a node sends in one packet.
+bool is_replication_handshake(std::string_view input) {
+  RequestParser parser;
+  std::vector<std::string_view> arguments;
+  while (true) {
+    const ParseResult result = parser.parse_request(input, arguments);
+    if (result.outcome != ParseResult::Outcome::kRequest) return false;
+    input.remove_prefix(result.byte_count);
+    if (arguments.front() != "AUTH") return arguments.front() == "REPLICATE" && input.empty();
+  }
+}
 
 bool has_unacknowledged_output(int descriptor) {
   int byte_count = 0;
@@ -100,9 +110,9 @@ bool Connection::receive_requests() {
   } else if (transfer.is_end_of_stream) {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
-    if (std::exchange(awaits_replicate_, false)) [[unlikely]] {
-      if (std::string_view(round_.get_receive_buffer().data(), transfer.byte_count).find(kReplicateCommand) ==
-          std::string_view::npos) {
+    if (rejection_timer_) [[unlikely]] {
+      if (!std::exchange(awaits_replicate_, false) ||
+          !is_replication_handshake({round_.get_receive_buffer().data(), transfer.byte_count})) {
         reject_connection();
         return false;
       }
