@@ -169,6 +169,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Performance of versions 0.1.0 and 0.2.0](performance-0.2.0.md)
 - [Final measurements](final-measurements.md)
 - [What the fixes of 0.4.0 cost](cost-of-fixes.md)
+- [What the fixes after 0.5.0 cost](cost-of-fixes-0.6.0.md)
 - [The commits behind the figures](measured-commits.md)
 - [Where the time goes](where-the-time-goes.md)
 - [An hour at the peak, with faults](peak-soak.md)
