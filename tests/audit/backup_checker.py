@@ -10,6 +10,7 @@ WINDOW_S = 6
 CLOCK_MARGIN_S = 0.002
 BEFORE_HISTORY = "BEFORE_HISTORY"
 INTERRUPTED = "INTERRUPTED"  # By SIGTERM or by the expiry of a short lease. Nothing has changed.
+UNSTORED_LOG = "UNSTORED_LOG"  # A copy found no working primary to store the writes on the log nodes.
 
 
 def changes_schema(operation: Operation) -> bool:
@@ -20,7 +21,9 @@ def has_overlap(intervals: Intervals, start_time: float, end_time: float) -> boo
     return any(start < end_time and start_time < end for start, end in intervals)
 
 
-def check_backup_tools(operations: list[Operation], empty_windows: Intervals, verdict: Verdict) -> None:
+def check_backup_tools(
+    operations: list[Operation], empty_windows: Intervals, faults: Intervals, verdict: Verdict
+) -> None:
     commits = [each for each in operations if each.is_committed]
     acknowledged = RunningMaximum((each.reply_time, each.position) for each in commits)
     negated_later_commits = RunningMaximum((-each.send_time, -(each.position or 0)) for each in commits)
@@ -34,6 +37,9 @@ def check_backup_tools(operations: list[Operation], empty_windows: Intervals, ve
         may_have_expired |= operation.reply_time + CLOCK_MARGIN_S >= state.time + WINDOW_S
         if operation.code == BEFORE_HISTORY:
             verdict.record_check("window", may_have_expired, operation, state)
+        elif operation.code == UNSTORED_LOG:
+            is_during_fault = has_overlap(faults, operation.send_time, operation.reply_time)
+            verdict.record_check("window", is_during_fault and state.position is None, operation, state)
         elif operation.code not in (CONNECTION_LOST, INTERRUPTED, "INDETERMINATE"):
             verdict.record_check("window", operation.code == "OK", operation, state)
         if operation.code != "OK":

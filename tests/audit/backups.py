@@ -12,7 +12,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from audit.backup_checker import BEFORE_HISTORY, INTERRUPTED, WINDOW_S
+from audit.backup_checker import BEFORE_HISTORY, INTERRUPTED, UNSTORED_LOG, WINDOW_S
 from audit.clients import FENCE_TABLE, GROUPS, Environment, Task, repeat_step
 from audit.history import (
     ANY_NODE,
@@ -88,6 +88,8 @@ def classify_result(result: ToolResult, has_short_lease: bool) -> str:
     # A copy fails at once if its destination is full. Every other PUT is retried for longer than any fault lasts.
     if (result.args, result.returncode) == ("copy", 1) and FULL_DESTINATION_ERROR.search(result.stdout):
         return INTERRUPTED
+    if result.args == "copy":
+        patterns[UNSTORED_LOG] = "the log nodes may hold acknowledged writes"
     if has_short_lease:
         patterns |= {"INDETERMINATE": "imported or none", INTERRUPTED: "after SIGTERM|lease|is not open"}
     codes = (code for code, pattern in patterns.items() if re.search(f" error .*({pattern})", result.stdout))

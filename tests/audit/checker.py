@@ -81,7 +81,7 @@ class Checker:
         self._check_commit_order()
         self._check_checkpoints()
         history = self._history
-        check_backup_tools(history.operations, history.empty_windows, self._verdict)
+        check_backup_tools(history.operations, history.empty_windows, history.faults, self._verdict)
         check_results(history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
 

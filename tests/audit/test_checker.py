@@ -151,6 +151,7 @@ def test_indeterminate_write_may_have_no_effect():
         ("copy", {"position": 22}, "past_time"),
         ("copy", {"position": 25}, "past_time"),
         ("copy", {"code": "BEFORE_HISTORY", "position": None}, "window"),
+        ("copy", {"code": "UNSTORED_LOG", "position": None}, "window"),
         ("expired_export", {"code": "EXIT_STATUS_1"}, "window"),
         ("changes", {"result": set()}, "listed_change"),
         ("past_export", {"position": 23}, "past_position"),
