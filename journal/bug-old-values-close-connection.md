@@ -25,6 +25,6 @@ the pipeline, but an excess is charged to a separate flow, so the tenant's other
 **Limits.** While a slow receiver has more old values than the output share holds, writes that copy over about 5 MiB wait for it. A second such receiver lowers that size.
 
 **Open in the router.** A third independent tester sent 16 concurrent `GETDEL` of 12 MiB through a router with a buffer limit of 16 MiB. The router takes the replies to writes without a limit, and closes its largest clients above twice that limit.
-A fix needs flow control for those replies on the links, and was not tried. The test is `tests/known_issues/test_router_closes_steady_receivers_of_getdel.py`.
+[A correction](bug-router-buffers-values-of-writes.md) brought this fault of 0.5.0 back, and stays, since the router deadlocked without it. A fix needs flow control for those replies on the links, and was not tried. The test is `tests/known_issues/test_router_closes_steady_receivers_of_getdel.py`.
 
 **Tests.** The three tests of receivers in `tests/integration/test_old_values.py`.
