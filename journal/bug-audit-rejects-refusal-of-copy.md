@@ -10,3 +10,5 @@ The checker allowed no such outcome, and few runs start a copy in that interval.
 **Fix.** The refusal has its own code. It is allowed only for a copy without `--position` that overlaps a fault. The recorded history of the failure passes with that rule.
 
 **Test.** `test_planted_violation_is_detected` plants the refusal outside a fault.
+
+**Review.** An independent tester (a model) accepted the change. The rule could be stricter: it also allows the refusal during a follower's fault, and for an `--at` whose time is already stored.

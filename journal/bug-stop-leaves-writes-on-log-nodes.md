@@ -20,3 +20,6 @@ Waiting without a limit was rejected: a supervisor's SIGKILL leaves no message, 
 **Review.** An independent tester (a model) stopped a candidate whose claim the store refused, and it exited with 0. A node that is claiming when it is stopped now exits with 1 while the root has the earlier term and an open generation.
 The test is `test_stopped_candidate_whose_claim_is_not_stored_reports_the_unstored_writes`.
 Its cost, which another tester saw once: a follower whose `PROMOTE` cannot write the root takes 22 s to stop, and exits with 1 although the primary still runs.
+
+**Open.** A further tester stopped a restarted primary, and a follower whose GETs failed too, before their claims. Both exit with 0. No fix was tried.
+The test is `tests/known_issues/test_stop_before_claim_hides_unstored_writes.py`.
