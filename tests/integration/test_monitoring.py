@@ -66,15 +66,15 @@ def test_metrics_follow_the_activity(cluster):
     endpoint = Endpoint(cluster)
     follower = cluster.start_follower(metrics_listen=endpoint.address)
     writer, reader = primary.connect(), follower.connect()
-    writer.write("TABLE.CREATE", "secret-table")
-    position = writer.write("ROW.PUT", "secret-table", "key", "value")
-    writer.call("TABLE.CREATE", "secret-table")
+    writer.write("TABLE.CREATE", "shop:secret-table")
+    position = writer.write("ROW.PUT", "shop:secret-table", "key", "value")
+    writer.call("TABLE.CREATE", "shop:secret-table")
     follower.wait_for_checkpoint(position)
-    reader.read("ROW.GET", "secret-table", "key", *LATEST)
+    reader.read("ROW.GET", "shop:secret-table", "key", *LATEST)
     for _ in range(340):
-        reader.read("ROW.GET", "secret-table", "key")
-    reader.call("ROW.GET", "secret-table", "key", "AFTER", position + 1000, "WAIT", 60)
-    reader.call("ROW.PUT", "secret-table", "key", "value")
+        reader.read("ROW.GET", "shop:secret-table", "key")
+    reader.call("ROW.GET", "shop:secret-table", "key", "AFTER", position + 1000, "WAIT", 60)
+    reader.call("ROW.PUT", "shop:secret-table", "key", "value")
 
     metrics = endpoint.scrape_metrics()
     assert metrics["fstore_reads_total"] == 341
@@ -92,6 +92,7 @@ def test_metrics_follow_the_activity(cluster):
     assert 0 < metrics["fstore_reader_cpu_seconds_total"] < metrics["fstore_process_cpu_seconds_total"]
     for phase in ["prepare", "lock"]:
         assert metrics[f"fstore_adoption_{phase}_duration_seconds_sum"] > 0
+    wait_until(lambda: 'tenant="shop"' in endpoint.send_request("/metrics")[1], "the metrics name the tenant")
     assert "secret" not in endpoint.send_request("/metrics")[1]
 
     wait_until(lambda: primary_endpoint.scrape_metrics()["fstore_connected_followers"] == 1, "the follower is listed")
