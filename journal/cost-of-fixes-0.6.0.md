@@ -2,11 +2,11 @@
 
 Each `bug-*.md` file has the cost of its own fix. This file has their combined effect on the read and write paths.
 
-**Method.** An otherwise idle machine with 32 virtual CPUs (AMD EPYC) ran the two commits alternately, three times each, for 30 s a run.
+**Method.** An otherwise idle machine with 32 virtual CPUs (AMD EPYC) ran the two commits alternately, three times each.
 
 ## Cached reads
 
-`bench/run.py cached --followers 2 --paths direct router` compared d15ec166 (0.5.0) with 80b393b8, which has the first fixes but not the corrections after their reviews.
+`bench/run.py cached --followers 2 --paths direct router` compared d15ec166 (0.5.0) with 80b393b8, which has the first fixes but not the corrections after their reviews. Each run took 30 s.
 
 | In ms | 0.5.0 | With the fixes |
 | --- | --- | --- |
@@ -14,3 +14,17 @@ Each `bug-*.md` file has the cost of its own fix. This file has their combined e
 | Read p99, through a router | 0.377, 0.365, 0.383 | 0.362, 0.352, 0.348 |
 
 No read failed. Writes that commit in the store had a median of 105 to 109 ms on both commits. These runs show no cost.
+
+## Writes on log nodes
+
+`bench/run.py commit --systems fstore --rounds 1 --seconds 20` compared d15ec166 with b91dba91, which has all fixes, at 10,000 writes/s.
+
+| In ms | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| Write median | 0.762, 0.758, 0.831 | 0.754, 0.766, 0.807 |
+| Write p99 | 2.85, 2.74, 2.87 | 2.69, 2.69, 2.97 |
+| Read p99, at 200 reads/s | 0.283, 0.334, 0.319 | 0.303, 0.305, 0.317 |
+| Read p99 during adoptions | 0.276, 0.309, 0.301 | **0.358, 0.377, 0.377** |
+| GETs of the store, per second | 17.7, 17.5, 17.9 | 20.3, 20.0, 19.7 |
+
+No write failed. The reads during adoptions were slower in all three runs. They are few, and the cause was not examined.

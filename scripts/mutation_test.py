@@ -357,7 +357,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-indeterminate-timeout": [
         Edit(WRITES, TRANSMITTED_CONDITION, f"({TRANSMITTED_CONDITION}) && failure != Failure::kTimeout")
     ],
-    "router-indeterminate-term": [Edit(WRITES, " && upstream_term_ >= context_.directory.get_term()", "")],
+    "router-indeterminate-term": [Edit(WRITES, "(upstream_term_ >= context_.directory.get_term() || ", "(true || ")],
     "router-no-overtaking": [Edit(WRITES, "indeterminate_term_ = upstream_term_;", "")],
     "router-write-term": [Edit(WRITES, "std::to_string(upstream_term_)", '"0"')],
     # A reply's age counts from its reception, so the node's staleness and the wait in the router add up.
@@ -402,7 +402,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
     "router-database-id": [Edit(TRUST, "report.database_id != database_id_", "report.database_id.empty()")],
     "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
-    "router-total-buffer": [Edit(SESSION, "(buffers.can_grow(*this) && unsent_bytes_", "(unsent_bytes_")],
+    "router-total-buffer": [Edit(SESSION, "(has_writes || buffers.can_grow(*this)) && ", "")],
     "router-oldest-reply": [Edit(SESSION, "is_next ? admits_next_reply :", "is_next ? admits_later_replies :")],
     "router-budget": [Edit(RETRIES, "!budget.has_tokens(static_cast<double>(read_count))", "read_count == 0")],
 }

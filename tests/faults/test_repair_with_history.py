@@ -68,7 +68,8 @@ def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imp
     """Nodes would hold the log of the whole history in memory, and the copier would suspect a rollback."""
     primary = cluster.start_primary(create_history="24h", checkpoint_interval="50ms", retention="1h")
     client = primary.connect()
-    client.write("TABLE.CREATE", "orders")
+    # At least three checkpoints must follow the full catalog of checkpoint 8. Fewer are a known issue.
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
     if is_imported:
         import_table(cluster, b"products")
     else:
