@@ -10,3 +10,5 @@ Checkpoint 8 has a full catalog, so the likely cause is that the ones before it 
 **Not fixed.** No change of the product was tried. Applying the rule for the history's checkpoints whatever the count may suffice.
 
 **Tests.** The test above left the number of checkpoints to a race, and now waits for its first one, with the same assertions. The failing case is `tests/known_issues/test_repair_after_full_catalog_replays_history.py`.
+
+**Review.** An independent tester (a model) accepted the change. It noted that the failing case no longer fails a test run, and that its test omits the checks of the lost pack's name and of the copier.
