@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from bench.kernel_cache import EVICTION_INTERVAL_S, count_allocated_bytes, count_resident_bytes
 from bench.machine import Process
 from bench.settings import MIB, Metrics, Options
-from bench.systems import System
+from bench.systems import Fstore, System
 from bench.usage import UsageSample, compute_usage, sample_usage
 from harness.cpus import format_cpus
 
@@ -167,6 +167,7 @@ def measure_workload(
 ) -> Metrics:
     """Returns the metrics of the whole measurement, and passes on those of each --report-interval in `options`."""
     samples: dict[int, UsageSample] = {}  # By the second of the measurement that has just ended.
+    primary_samples: dict[int, UsageSample] = {}
     proxy_cpu_seconds: dict[int, float] = {}
     file_metrics: Metrics = {}
 
@@ -174,6 +175,8 @@ def measure_workload(
         system.followers[0].assert_running()
         second = max(second, 0)  # The last sample of the warm-up is the first of the measurement.
         samples[second] = sample_usage(system.followers[0].popen.pid, system.directory)
+        if isinstance(system, Fstore):
+            primary_samples[second] = sample_usage(system.primary.popen.pid)
         proxy_cpu_seconds[second] = sample_usage(system.proxy.popen.pid).cpu_seconds if system.proxy else 0
         if system.settings.pinned:
             system.pin_workers()
@@ -192,6 +195,9 @@ def measure_workload(
         sample_servers(last_second)
     first, last = samples[0], samples[last_second]
     metrics = describe_interval(system, report, first, last) | describe_seconds(report)
+    if primary_samples:
+        usage = compute_usage(primary_samples[0], primary_samples[last_second], system.settings.cpus.primary)
+        metrics |= {f"primary_{name}": usage[name] for name in ("thread_cores", "waiting_threads", "busy_cpus")}
     if system.proxy:
         cores = (proxy_cpu_seconds[last_second] - proxy_cpu_seconds[0]) / (
             last.cpus.boot_time_s - first.cpus.boot_time_s
