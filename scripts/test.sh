@@ -83,6 +83,9 @@ test_preset() {
   run_step "Tests on real processes ($1)" run_pytest "$@"
 }
 
+# An instrumented cluster needs about two cores for its workload. With less, its nodes refuse reads as overloaded.
+test_sanitizer_preset() { pytest_worker_count=$((job_count < 4 ? 1 : job_count * 3 / 8)) test_preset "$1" -m sanitizer; }
+
 install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
 declare -A installed_stores=()
@@ -135,7 +138,7 @@ for stage; do
     asan | tsan)
       finish_concurrent_step
       print_step "Waiting for the build ($stage)"
-      if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi
+      if wait_for_background "$stage"; then test_sanitizer_preset "$stage"; else failed_steps+=("Build ($stage)"); fi
       ;;
     minio | seaweedfs)
       [[ -v installed_stores[$stage] ]] || continue
@@ -160,5 +163,7 @@ finish_concurrent_step
 
 print_step "Skipped tests"
 grep ^SKIPPED build/pytest.log >&2 || echo none >&2
+print_step "Failed tests"
+grep -E '^(FAILED|ERROR|INTERNALERROR)' build/pytest.log >&2 || echo none >&2
 ((${#failed_steps[@]} == 0)) || exit_with_error "failed steps:$(printf '\n  %s' "${failed_steps[@]}")"
 print_step "Passed: $*"
