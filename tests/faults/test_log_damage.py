@@ -352,6 +352,8 @@ def test_deposed_primary_that_replaces_the_seal_commits_nothing(cluster, backup,
     else:
         cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": seal_key, "count": 1})
     client = deposed.connect()
+    # Without a term, the write is refused before it reaches the log if the takeover has taken over 7.5 s.
+    client.call("CLIENT", "TERM", 1)
     client.send("ROW.PUT", "t", "deposed", "value")
     wait_until(lambda: b"deposed" in (cluster.store.find_object(seal_key) or b""), "the seal is replaced")
 
