@@ -63,6 +63,7 @@ SCENARIOS = {
     "failover": failover.FAILOVER,
     "standby": standby.STANDBY,
     "overload": overload.OVERLOAD,
+    "recovery": overload.RECOVERY,
     "backup": backup.BACKUP,
     "feed": feed.FEED,
     "router-cost": router.COST,

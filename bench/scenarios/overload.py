@@ -1,23 +1,29 @@
-"""One tenant floods each resource in turn, while the others send the shop workload."""
+"""One tenant floods each resource in turn, or all tenants overload a follower until it has to recover."""
 
+import argparse
 import itertools
 import json
 import signal
 import socket
+import statistics
 import struct
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from operator import itemgetter
+from pathlib import Path
 from threading import Event
 
 from bench.scenario import Phases, Scenario
+from bench.scenarios.peak import PEAK
 from bench.scenarios.shop import GETS, NO_WRITES
-from bench.settings import Metrics, Options, add_option
+from bench.settings import MIB, P99_LIMIT_MS, Metrics, Options, add_option
 from bench.systems import Fstore, System, require_fstore
-from bench.workload import describe_checks, describe_seconds, run_generator
+from bench.usage import UsageSample, compute_usage, sample_usage
+from bench.workload import describe_checks, describe_seconds, divide, measure_workload, run_generator
 from harness.client import Client
 
 OVERLOAD_FACTOR = 3
@@ -26,6 +32,9 @@ PAUSE_DURATIONS_S = (0.3, 1.0)
 PAUSE_INTERVAL_S = 3
 CONNECTION_BATCH_SIZE = 500
 SCANS: Options = GETS | {"scan-percent": 100, "scan-rows": 100}
+# A closed loop has only plain gets by default.
+READ_MIX: Options = {"scan-percent": 10, "mget-percent": 5, "maxstale-percent": 20}
+RECOVERY_DEADLINE_S = 10
 UNIFORM: Options = {"zipf": 0, "recent-read-percent": 0}
 
 
@@ -233,6 +242,105 @@ def run_overload(system: System) -> Phases:
             yield from measure_flood(fstore, name, {})
 
 
+def count_failed_reads(intervals: list[Metrics]) -> int:
+    return sum(interval["reads"]["failed"] for interval in intervals)
+
+
+def get_follower_infos(intervals: list[Metrics]) -> list[Metrics]:
+    return [interval["nodes"][1]["info"] for interval in intervals]
+
+
+def describe_period(system: System, intervals: list[Metrics], samples: dict[int, UsageSample]) -> Metrics:
+    """`intervals` are consecutive seconds. The figures of a node are those of the first follower."""
+    infos = get_follower_infos(intervals)
+    p99_ms = [interval["reads"]["p99_ms"] for interval in intervals]
+    outcomes = sum((Counter(interval["reads"]["outcomes"]) for interval in intervals), Counter[str]())
+    first_sample, last_sample = samples[intervals[0]["second"] - 1], samples[intervals[-1]["second"]]
+    adoption_count = sum(info["adoptions_total"] for info in infos)
+    return compute_usage(first_sample, last_sample, system.settings.cpus.followers[0]) | {
+        "offered_reads_per_s": outcomes.total() / len(intervals),
+        "reads_per_s": statistics.fmean(interval["reads"]["answered_per_second"] for interval in intervals),
+        "failed_reads": count_failed_reads(intervals),
+        "outcomes": dict(outcomes),
+        "median_second_p99_ms": statistics.median(p99_ms),
+        "worst_second_p99_ms": max(p99_ms),
+        "answer_p99_ms": statistics.median(interval["reads"]["time_to_answer"]["p99_ms"] for interval in intervals),
+        "writes_per_s": statistics.fmean(interval["writes"]["answered_per_second"] for interval in intervals),
+        "max_checkpoints_behind": max(info["adoption_backlog"] for info in infos),
+        "max_overlay_mib": max(info["overlay_bytes"] for info in infos) / MIB,
+        "prepare_mean_ms": divide(sum(info["adoption_prepare_us_total"] for info in infos) / 1000, adoption_count),
+        "partly_warmed_adoptions": sum(info["adoptions_partly_warmed_total"] for info in infos),
+        "checkpoint_restarts": sum(info["checkpoint_restarts_total"] for info in infos),
+        "min_disk_percent": min(info.get("disk_cache_coverage_percent", 0) for info in infos),
+    }
+
+
+def describe_recovery(intervals: list[Metrics]) -> Metrics:
+    """Returns the seconds until each condition has ended. A time that equals the phase's length means that it lasts."""
+
+    def find_last_second(is_affected: Callable[[Metrics], bool]) -> int:
+        return max((index + 1 for index, interval in enumerate(intervals) if is_affected(interval["reads"])), default=0)
+
+    disk_percents = [info.get("disk_cache_coverage_percent", 0) for info in get_follower_infos(intervals)]
+    late_intervals = intervals[RECOVERY_DEADLINE_S:]
+    return {
+        "failing_s": find_last_second(lambda reads: reads["failed"] > 0),
+        "slow_s": find_last_second(lambda reads: reads["p99_ms"] >= P99_LIMIT_MS),
+        # Each checkpoint lowers the coverage until its packs have arrived.
+        "filling_s": disk_percents.index(100) if 100 in disk_percents else len(intervals),
+        "late_failed_reads": count_failed_reads(late_intervals),
+        "late_slow_seconds": sum(interval["reads"]["p99_ms"] >= P99_LIMIT_MS for interval in late_intervals),
+    }
+
+
+def run_recovery(system: System) -> Phases:
+    """One generator sends all three phases after the capacity's, so that the connections outlast the overload."""
+    settings = require_fstore(system).settings
+    closed_loop = measure_workload(system, READ_MIX | {"pipeline": 1, "duration": f"{settings.capacity_seconds}s"})
+    yield "capacity", closed_loop
+    capacity = settings.capacity * settings.followers or closed_loop["reads_per_s"]
+    # The reads of new connections and of ROW.CAS do not follow --read-rate.
+    report = json.loads(Path(closed_loop["report_path"]).read_text())
+    fixed_rate = (report["first_reads"]["count"] + report["cas_writes"]["count"]) / report["seconds"]
+    normal_rate, overload_rate = (
+        max(1, capacity * percent / 100 - fixed_rate) / settings.followers
+        for percent in (settings.normal_percent, settings.overload_percent)
+    )
+    start_second = settings.normal_seconds
+    end_second = start_second + settings.seconds
+    last_second = end_second + settings.recovery_seconds
+    options: Options = {
+        "read-rate": round(normal_rate),
+        "surge-factor": max(1, overload_rate / normal_rate),
+        "surge-delay": f"{start_second}s",
+        "surge-duration": f"{settings.seconds}s",
+        "warmup": f"{RECOVERY_SECONDS}s",
+        "duration": f"{last_second + 1}s",  # The load has stopped when the generator reports its last second.
+        "report-interval": 1,
+    }
+    samples: dict[int, UsageSample] = {}
+    intervals: list[Metrics] = []
+
+    def sample_follower(second: int) -> None:
+        samples[second] = sample_usage(system.followers[0].popen.pid, system.directory)
+
+    checks = describe_checks(run_generator(system, options, sample_follower, intervals.append))
+    yield "before", checks | describe_period(system, intervals[:start_second], samples)
+    metrics = checks | describe_period(system, intervals[start_second:end_second], samples)
+    yield "overload", metrics | {"capacity_percent": 100 * metrics["reads_per_s"] / capacity}
+    recovery_intervals = intervals[end_second:last_second]
+    yield "after", checks | describe_period(system, recovery_intervals, samples) | describe_recovery(recovery_intervals)
+
+
+def add_recovery_options(parser: argparse.ArgumentParser) -> None:
+    add_option(parser, "--capacity", 0, "reads/s of one follower; 0 is the result of the closed loop")
+    add_option(parser, "--capacity-seconds", 10, "length of the closed loop, after --warmup-seconds")
+    add_option(parser, "--normal-percent", 70, "of the capacity, before and after the overload")
+    add_option(parser, "--overload-percent", 150, "of the capacity, for --seconds")
+    add_option(parser, "--normal-seconds", 10, "before the overload")
+    add_option(parser, "--recovery-seconds", 30, "after the overload")
+
+
 OVERLOAD = Scenario(
     "one tenant floods each resource in turn, while the others are measured",
     run_overload,
@@ -242,4 +350,15 @@ OVERLOAD = Scenario(
     ],
     {"rounds": 1},
     lambda parser: add_option(parser, "--phases", OVERLOAD_PHASES, "the floods", nargs="+", choices=OVERLOAD_PHASES),
+)
+RECOVERY = Scenario(
+    "the peak workload beyond a follower's capacity, and its return to a normal rate",
+    run_recovery,
+    [
+        *("reads_per_s", "capacity_percent", "failed_reads", "median_second_p99_ms", "answer_p99_ms"),
+        *("max_checkpoints_behind", "prepare_mean_ms", "checkpoint_restarts", "min_disk_percent"),
+        *("failing_s", "slow_s", "filling_s", "late_failed_reads", "late_slow_seconds", "steal_percent"),
+    ],
+    PEAK.defaults | {"systems": ["fstore"], "paths": ["direct"], "followers": 1, "rounds": 1, "seconds": 120},
+    add_recovery_options,
 )

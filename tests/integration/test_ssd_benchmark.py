@@ -126,6 +126,17 @@ def test_scenario_reports_its_figure(cluster, pytestconfig, command, figure):
     assert min(run[figure] for run in runs.values()) > 0
 
 
+def test_recovery_scenario_reports_each_phase(cluster, pytestconfig):
+    durations = ["--capacity-seconds", 2, "--normal-seconds", 1, "--recovery-seconds", 2]
+    options = ["connection-rate=20", "write-connections=4", "--capacity", 500, *durations]
+    runs = run_benchmark(cluster, pytestconfig, "recovery", *options)
+    assert [phase for _, phase in runs] == ["capacity", "before", "overload", "after"]
+    assert runs["fstore", "overload"]["capacity_percent"] == pytest.approx(
+        runs["fstore", "overload"]["reads_per_s"] / 5
+    )
+    assert 0 <= runs["fstore", "after"]["failing_s"] <= 2
+
+
 def test_feed_scenario_reports_the_rows_of_its_consumers(cluster, pytestconfig):
     runs = run_benchmark(cluster, pytestconfig, "feed", "--consumers", 20, "--phases", "catch-up", "following")
     assert runs["fstore", "catch-up"]["feed_rows_per_s"] > 0

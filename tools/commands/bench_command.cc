@@ -146,6 +146,11 @@ void add_read_options(CLI::App& group, bench::Options& options) {
       "Reads and new connections start this many times lower, then step up onto a new hot set", 1, 1000);
   add_duration_option(group, "--step-delay", options.step_delay, "Time of that step within the measurement")
       ->needs(step_factor);
+  CLI::Option* surge_factor = add_number_option(group, "--surge-factor", options.surge_factor,
+                                                "Multiplies --read-rate during --surge-duration", 1, 1000);
+  add_duration_option(group, "--surge-delay", options.surge_delay, "Start of that surge within the measurement")
+      ->needs(surge_factor);
+  add_duration_option(group, "--surge-duration", options.surge_duration, "Length of that surge")->needs(surge_factor);
   add_number_option(group, "--sessions", options.session_count, "Connections per follower", 1, 100'000);
   add_number_option(group, "--reader-users", options.reader_user_count,
                     "Readers log in as this many users in turn: --user with the suffix 0, 1, ... and its password", 0,

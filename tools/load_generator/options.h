@@ -54,6 +54,9 @@ struct Options {
   double connection_rate = 0;
   double step_factor = 1;
   Duration step_delay{};
+  double surge_factor = 1;
+  Duration surge_delay{};
+  Duration surge_duration{};
   uint32_t session_count = 250;
   uint32_t roaming_session_count = 4;
   uint32_t pipeline_depth = 0;
@@ -115,6 +118,9 @@ struct Options {
   [[nodiscard]] bool has_imported_dataset() const { return !store_url.empty(); }
   // `elapsed` counts from the start of the warm-up.
   [[nodiscard]] bool is_after_step(Duration elapsed) const { return step_factor > 1 && elapsed >= warmup + step_delay; }
+  [[nodiscard]] bool is_in_surge(Duration elapsed) const {
+    return elapsed >= warmup + surge_delay && elapsed < warmup + surge_delay + surge_duration;
+  }
   [[nodiscard]] bool has_cas_writes() const { return cas_percent > 0 || cas_client_count > 0; }
   [[nodiscard]] bool is_closed_loop() const { return pipeline_depth > 0; }
 };

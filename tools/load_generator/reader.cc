@@ -233,11 +233,11 @@ struct SessionGroup {
   void send_next_read(ReaderState& state) {
     const Options& options = state.context.options;
     const TimePoint intended_time = arrivals.take_arrival(state.random);
-    // Dropping arrivals at random gives the Poisson process of the lower rate before the step.
-    if (options.step_factor > 1 && !options.is_after_step(intended_time - state.context.schedule.start_time) &&
-        !state.random.draw_with_percent(100 / options.step_factor)) {
-      return;
-    }
+    // Dropping arrivals at random gives the Poisson process of a lower rate.
+    const Duration elapsed = intended_time - state.context.schedule.start_time;
+    double rate_divisor = options.is_after_step(elapsed) ? 1 : options.step_factor;
+    if (stream.traffic == Traffic::kShop && !options.is_in_surge(elapsed)) rate_divisor *= options.surge_factor;
+    if (rate_divisor > 1 && !state.random.draw_with_percent(100 / rate_divisor)) return;
     Session& session = sessions[next_session_index];
     next_session_index = (next_session_index + 1) % sessions.size();
     const bool needs_new_session = stream.traffic == Traffic::kNewConnection && session.is_open();
@@ -263,7 +263,8 @@ std::vector<std::vector<ReadStream>> assign_read_streams(const Options& options)
     std::ranges::copy_if(threads, std::back_inserter(all_threads),
                          [](const auto& streams) { return !streams.empty(); });
   };
-  add_streams(Traffic::kShop, options.session_count, options.is_closed_loop() ? 0 : options.read_rate);
+  add_streams(Traffic::kShop, options.session_count,
+              options.is_closed_loop() ? 0 : options.read_rate * options.surge_factor);
   // Each kind of traffic gets its own threads, so that a burst or a TLS handshake does not delay the other reads.
   if (options.connection_rate > 0) add_streams(Traffic::kNewConnection, part_count, options.connection_rate);
   if (options.burst_read_factor > 0) {
