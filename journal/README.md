@@ -107,6 +107,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 
 - [One admission mechanism that knows tenants](admission.md)
 - [Refusing reads beyond a thread's capacity](read-overload.md)
+- [Recovering from an overload](overload-recovery.md)
 - [Isolating writes](write-isolation.md)
 - [Memory that clients control](client-memory.md)
 - [Slowing writes that outrun their merges](write-throttling.md)

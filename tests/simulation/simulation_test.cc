@@ -55,6 +55,7 @@ constexpr std::array kExpectedBranches = {
     "feed cursor expired",
     "feed read before the newest checkpoint",
     "feed tail restarted",
+    "full overlay adopts an earlier checkpoint",
     "gap in the replication stream",
     "garbage collected on a full store",
     "history replayed across a seal",

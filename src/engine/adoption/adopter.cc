@@ -43,6 +43,8 @@ Adopter::Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, Cache
           std::clamp(min_retention / kWarmingTimeoutsPerRetention, kMinWarmingTimeout, kMaxWarmingTimeout)) {}
 
 Task<> Adopter::run() {
+  TaskGroup tasks;
+  tasks.spawn(root_backlog_.record_roots());
   Backoff backoff;
   while (true) {
     const uint64_t generation = roots_.get_change_signal().get_generation();
@@ -79,7 +81,8 @@ Status Adopter::check_overlay_capacity() const {
   if (!is_overlay_over_limit()) return {};
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   const std::shared_ptr<const Root> root = roots_.get_newest_root();
-  if (root->checkpoint.id <= snapshot->checkpoint.id) return {};
+  if (root->checkpoint.id <= snapshot->checkpoint.id || snapshot->point.next_slot.sequence < awaited_sequence_)
+    return {};
   record_rare_branch("log application paused for adoption");
   return make_error(ErrorCode::kUnavailable, "the overlay holds {} bytes; waiting to adopt checkpoint {}",
                     snapshot->get_overlay_bytes(), root->checkpoint.id);
@@ -92,6 +95,17 @@ Task<Status> Adopter::advance_to_checkpoint(const Root& root) {
     if (snapshot && snapshot->point.next_slot.sequence >= root.get_log_floor()) break;
     const std::shared_ptr<const Root> newest = roots_.get_newest_root();
     if (!snapshot || should_restart(*snapshot, *newest)) co_return co_await restart_from_checkpoint(*newest);
+    if (is_overlay_over_limit()) {
+      const std::shared_ptr<const Root> nearest = root_backlog_.find_nearest_root(*snapshot);
+      if (!nearest) co_return co_await restart_from_checkpoint(*newest);
+      if (snapshot->point.next_slot.sequence >= nearest->get_log_floor()) {
+        record_rare_branch("full overlay adopts an earlier checkpoint");
+        const Status status = co_await adopt_checkpoint(*nearest);
+        if (status || has_error_code(status, ErrorCode::kUnavailable)) co_return status;
+        co_return co_await restart_from_checkpoint(*newest);  // The earlier manifests may have been deleted.
+      }
+      awaited_sequence_ = nearest->get_log_floor();
+    }
     record_rare_branch("checkpoint waits for the log");
     co_await sleep_for(kLogPollInterval);
   }
@@ -100,8 +114,7 @@ Task<Status> Adopter::advance_to_checkpoint(const Root& root) {
 
 bool Adopter::should_restart(const Snapshot& snapshot, const Root& root) const {
   const uint64_t sequence = snapshot.point.next_slot.sequence;
-  return missing_sequence_ == sequence || root.get_log_floor() - sequence > kMaxReplayedSegmentCount ||
-         !check_overlay_capacity();
+  return missing_sequence_ == sequence || root.get_log_floor() - sequence > kMaxReplayedSegmentCount;
 }
 
 Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
@@ -185,10 +198,17 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   Catalog changes{.checkpoint = snapshot.checkpoint};
   std::span<Manifest> remaining_manifests = *manifests;
   Future<Status> warming = tasks.spawn(warm_checkpoints(remaining_manifests, page_lists, changes, warmer, deadline));
-  co_await warming.wait_until_ready(deadline);
+  // A full overlay has paused the log and taken the cache's memory, which costs the readers more than cold pages.
+  while (!warming.is_ready() && get_current_time() < deadline && !is_overlay_over_limit()) {
+    co_await warming.wait_until_ready(std::min(deadline, get_current_time() + kLogPollInterval));
+  }
   tasks.cancel_all();
-  const Status warmed =
-      warming.is_ready() ? warming.take_value() : make_error(ErrorCode::kUnavailable, "timeout while warming pages");
+  Status warmed;
+  if (warming.is_ready()) {
+    warmed = warming.take_value();
+  } else if (get_current_time() >= deadline) {
+    warmed = make_error(ErrorCode::kUnavailable, "timeout while warming pages");
+  }
 
   // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits. The
   // next attempt then cannot read the manifests. If it can, the store works, and the deadline applies.

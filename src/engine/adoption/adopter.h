@@ -8,6 +8,7 @@
 
 #include "cache/disk/cache_tiers.h"
 #include "engine/adoption/checkpoint_warmer.h"
+#include "engine/adoption/root_backlog.h"
 #include "engine/core/engine.h"
 #include "runtime/base/pacer.h"
 #include "storage/metadata/root_tracker.h"
@@ -32,7 +33,8 @@ class Adopter {
   // Thread-safe. By how much the overlay may grow until then.
   [[nodiscard]] size_t get_free_overlay_bytes() const;
   // Thread-safe. Fails while the overlay is over its limit and only adoption can shrink it; log application then
-  // pauses. The primary bounds the log after the newest checkpoint, so that part is always accepted.
+  // pauses. The primary bounds the log between two checkpoints and after the newest, so the log up to the next
+  // checkpoint is accepted.
   [[nodiscard]] Status check_overlay_capacity() const;
 
  private:
@@ -57,6 +59,8 @@ class Adopter {
   Duration warming_timeout_;
   std::optional<TimePoint> warming_deadline_;  // Shared by all attempts since the last adoption.
   std::atomic<uint64_t> missing_sequence_ = UINT64_MAX;
+  RootBacklog root_backlog_{roots_, warming_timeout_};
+  std::atomic<uint64_t> awaited_sequence_ = 0;  // The log before it is applied although the overlay is full.
   PacingSchedule pacing_;
   Duration pacing_period_{};  // Of the current adoption.
 };

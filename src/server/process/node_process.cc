@@ -102,7 +102,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   monitor_.emplace(server_->get_context(), reader_loops_, warm_loop_, options.node, std::move(metrics_listener));
   fetch_loop_.post(disable_wakeup_preemption);
   warm_loop_.post(disable_wakeup_preemption);
-  adoption_loop_.post(lower_current_thread_priority_slightly);
+  // Adoption pauses for the readers while it is on schedule. When it is late, it needs more than a quarter of a CPU.
+  adoption_loop_.post(disable_wakeup_preemption);
   checkpoint_loop_.post(lower_current_thread_priority_slightly);
   feed_loop_.post(lower_current_thread_priority_slightly);
   node_->start();

@@ -187,6 +187,54 @@ TEST_F(FollowerTest, OverlayStaysBoundedWhileCatchingUpFromStore) {
   EXPECT_LT(peak_bytes, 3 * kOverlayLimitBytes);
 }
 
+class SlowAdoptionTest : public FollowerTest, public testing::WithParamInterface<size_t> {};
+
+// The parameter is the follower's overlay limit. The log between two checkpoints exceeds the smaller one.
+TEST_P(SlowAdoptionTest, FullOverlayPausesTheLogAndKeepsTheStreamAndTheCachedRows) {
+  options_.node.primary.overlay_limit_bytes = 4 * kMiB;
+  options_.node.primary.checkpoint.retention = 60s;
+  start_cluster();
+  get_node(1).get_options().primary.overlay_limit_bytes = GetParam();
+  restart_node(1);
+  put_row("k", "first");
+  wait_for_checkpoint();
+
+  inject_fault(1, kGet, "checkpoints/", kHoldRequest);
+  Position position = 0;
+  for (int index = 0; index < 100; ++index) {
+    position = put_row("k", std::string(100 * kKiB, 'v'));
+    run_for(50ms);
+    ASSERT_EQ(get_node(0).get_node().list_subscribers().size(), 2);
+  }
+  ASSERT_LT(get_snapshot(1)->point.position, position);
+  remove_faults(1);
+  size_t peak_bytes = 0;
+  ASSERT_TRUE(run_until([&] {
+    peak_bytes = std::max(peak_bytes, get_snapshot(1)->get_overlay_bytes());
+    return get_snapshot(1)->checkpoint.point.position >= position;
+  }));
+  EXPECT_EQ(get_branch_count("restart from a checkpoint"), 0);
+  EXPECT_LT(peak_bytes, 3 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(OverlayLimits, SlowAdoptionTest, testing::Values(128 * kKiB, kMiB));
+
+TEST_F(FollowerTest, FullOverlayEndsTheWarmingOfAnAdoption) {
+  options_.node.primary.overlay_limit_bytes = kMiB;
+  options_.node.primary.checkpoint.retention = 60s;
+  start_cluster();
+  wait_for_checkpoint();
+  // Warming then lasts until its timeout of 10 s.
+  get_store(1).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.key.ends_with(".pages")) behavior.fault = kHoldRequest;
+  });
+  for (int index = 0; index < 100; ++index) {
+    const Position position = put_row("k", std::string(100 * kKiB, 'v'));
+    ASSERT_TRUE(run_until([&] { return get_snapshot(1)->point.position >= position; }, 500ms)) << index;
+  }
+  EXPECT_EQ(get_branch_count("restart from a checkpoint"), 0);
+}
+
 TEST_F(FollowerTest, DownloadsLargeSegmentsBetweenSmallSegmentsInParallel) {
   constexpr int kLargeSegmentCount = 40;
   constexpr Duration kLatency = 100ms;

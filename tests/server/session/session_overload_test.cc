@@ -101,6 +101,25 @@ TEST_F(SessionOverload, AFloodIsRefusedQuicklyWhileTheStoreStaysBusy) {
   EXPECT_EQ(counts["flood"].refused_count, 0);
 }
 
+TEST_F(SessionOverload, OverloadKeepsNineTenthsOfTheCapacityAndEndsWithTheLoad) {
+  for (Client& client : flood_clients) client.send_gets(200);
+  run_for(2s);
+  counts.clear();
+  run_for(4s);
+  const int capacity_per_s = counts["flood"].served_count / 4;
+  run_for(1min);
+  const auto run_at_percent = [&](int percent, Duration duration) {
+    run_open_loop(duration, Duration(1s) * 100 / percent / capacity_per_s);
+  };
+
+  run_at_percent(150, 10s);
+  EXPECT_GT(counts["flood"].refused_count, 0);
+  EXPECT_GE(counts["flood"].served_count + counts["other"].served_count, 10 * capacity_per_s * 9 / 10);
+  run_at_percent(70, 5s);
+  run_at_percent(70, 5s);
+  EXPECT_EQ(counts["flood"].refused_count + counts["other"].refused_count, 0);
+}
+
 TEST_F(SessionOverload, AStallOfTheStoreRefusesNothing) {
   database.pages.store.add_fault_rule({.fault = StoreFault::kHoldRequest});
   run_open_loop(1s, 2ms);
