@@ -55,6 +55,7 @@ SCENARIOS = {
     "incompressible-write-rate": write_rate.INCOMPRESSIBLE,
     "large-table-write-rate": write_rate.LARGE_TABLES,
     "cas-write-rate": write_rate.CONDITIONS,
+    "checkpoint-rate": write_rate.CHECKPOINTS,
     "reads-during-writes": write_rate.READS,
     "sale-writes": write_rate.SALE,
     "slow-follower": slow_follower.SLOW_FOLLOWER,

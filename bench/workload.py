@@ -113,7 +113,11 @@ def describe_requests(report: Metrics) -> Metrics:
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(follower["reads_disk_total"], report["seconds"]),
         "slow_second_causes": count_slow_seconds(report),
-        "checkpoints_per_s": divide(follower["adoptions_total"], report["seconds"]),
+        "checkpoints_per_s": divide(primary.get("checkpoints_written_total"), report["seconds"]),
+        "checkpoint_mean_ms": divide(
+            primary.get("checkpoint_write_us_total", 0) / 1000, primary.get("checkpoints_written_total")
+        ),
+        "adoptions_per_s": divide(follower["adoptions_total"], report["seconds"]),
         "merge_backlog_bytes": primary.get("merge_backlog_bytes"),
         "merge_pending_bytes": primary.get("merge_pending_bytes"),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),

@@ -1,5 +1,8 @@
 """The rate of writes that a primary sustains, the bytes that they cost, and their effect on reads and other tenants."""
 
+import sys
+
+from bench import cpu_load
 from bench.scenario import Phases, Scenario
 from bench.scenarios.shop import NO_WRITES
 from bench.settings import LOG_NODE_COUNT, MIB, Metrics, Options, add_option
@@ -25,7 +28,7 @@ def measure_intervals(system: System, options: Options, seconds: int) -> Metrics
         if isinstance(system, Fstore):
             primary_samples.append(sample_usage(system.primary.popen.pid))
             usage = compute_usage(primary_samples[-2], primary_samples[-1], settings.cpus.primary)
-            metrics["primary_thread_cores"] = usage["thread_cores"]
+            metrics |= {f"primary_{name}": usage[name] for name in ("thread_cores", "busy_cpus")}
         intervals.append(metrics)
         print(format_metrics(f"{system.name} {metrics['second']} s", metrics), flush=True)
 
@@ -38,6 +41,8 @@ def measure_intervals(system: System, options: Options, seconds: int) -> Metrics
     for name in ("merge_backlog", "merge_pending"):
         sizes = [interval.get(f"{name}_bytes") for interval in intervals]
         metrics[f"{name}_mib_by_interval"] = "/".join(str(size // MIB) for size in sizes if size is not None) or None
+    rates = [interval.get("checkpoints_per_s") for interval in intervals]
+    metrics["checkpoints_per_s_by_interval"] = "/".join(f"{rate:.2f}" for rate in rates if rate is not None) or None
     offered_per_s = int((dict(settings.bench_option) | options)["write-rate"])
     return metrics | {"offered_per_s": offered_per_s, "intervals": intervals}
 
@@ -45,6 +50,15 @@ def measure_intervals(system: System, options: Options, seconds: int) -> Metrics
 def measure_write_rate(system: System) -> Phases:
     """The rate is sustained if that of the last third equals the offered one, and the backlog has stopped growing."""
     yield "writes", measure_intervals(system, {}, system.settings.seconds)
+
+
+def measure_checkpoint_rate(system: System) -> Phases:
+    settings = system.settings
+    for cpu in settings.cpus.primary if settings.busy_percent else []:
+        # The kernel may schedule each session as one group, and the nodes have their own too.
+        command = [sys.executable, cpu_load.__file__, settings.busy_percent]
+        system.start_process("cpu-load", command, [cpu], start_new_session=True)
+    yield from measure_write_rate(system)
 
 
 def measure_reads_during_writes(system: System) -> Phases:
@@ -87,6 +101,15 @@ DEFAULTS: Options = {
 }
 CLIENTS: Options = {"write-connections": 64, "read-rate": 1000, "sessions": 16}
 SCATTERED_WRITES: Options = {"write-rate": 50_000, "write-pattern": "scattered", "schema-change-rate": 0}
+SHORT_HISTORY: Options = {"create-history": "20s", "retention": "30s", "snapshot-timeout": "15s"}
+# The peak workload without appends, so the data keeps its size.
+UPDATES: Options = {
+    "write-rate": 50_000,
+    "scattered-write-percent": 50,
+    "cas-percent": 20,
+    "append-percent": 0,
+    "recent-write-percent": 45,
+}
 
 
 def create_scattered_defaults(bench_options: Options, **defaults: object) -> Options:
@@ -127,6 +150,22 @@ LARGE_TABLES = create_scattered_scenario(
 )
 CONDITIONS = create_scattered_scenario(
     "the same with a fifth of the writes as ROW.CAS on cold rows", {"cas-percent": 20}, systems=["fstore"]
+)
+CHECKPOINTS = Scenario(
+    "the checkpoints of a primary with busy CPUs, under 50,000 updates/s that are scattered over 16,000 tables",
+    measure_checkpoint_rate,
+    ["checkpoints_per_s_by_interval", "checkpoint_mean_ms", *FIGURES],
+    DEFAULTS
+    | {
+        "systems": ["fstore"],
+        "seconds": 120,
+        "data_mib": 4096,
+        "memory_mib": 1024,
+        # The store would otherwise grow by 100 MB a second.
+        "primary_option": [*SHORT_HISTORY.items(), ("threads", 4), ("memory-cache", "8GiB")],
+        "bench_option": list((CLIENTS | UPDATES).items()),
+    },
+    lambda parser: add_option(parser, "--busy-percent", 45, "of each of the primary's CPUs, for other processes"),
 )
 READS = Scenario(
     "40,000 reads/s from SSD before, during and after --seconds of 50,000 scattered writes/s",
