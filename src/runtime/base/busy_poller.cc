@@ -31,6 +31,10 @@ bool PollingPolicy::should_poll(TimePoint now) const {
   return short_wait_score_ >= kPollingScore && now >= resume_time_;
 }
 
+void PollingPolicy::record_interruption(Duration duration) {
+  if (duration <= kReaderSliceDuration) excess_delay_ -= duration;
+}
+
 bool PollingPolicy::needs_run_delay(TimePoint now) const { return now >= sample_time_ + kSampleInterval; }
 
 void PollingPolicy::record_run_delay(Duration total_delay, TimePoint now) {
@@ -57,6 +61,7 @@ int BusyPoller::wait_for_events(absl::FunctionRef<int(bool may_block)> poll) {
       sched_yield();  // A thread that is queued here runs now, and that counts as run delay.
       const TimePoint previous_time = std::exchange(now, BootClock::now());
       polled_time += std::min(now - previous_time, kMaxPollDuration);
+      if (now - previous_time > kMaxPollDuration) policy_.record_interruption(now - previous_time);
     }
     polled_time_.store(polled_time_.load(std::memory_order_relaxed) + polled_time, std::memory_order_relaxed);
   }

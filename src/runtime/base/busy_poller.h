@@ -28,6 +28,10 @@ class PollingPolicy {
   // True if most recent waits were shorter than the poll time, and the CPU was not contended.
   [[nodiscard]] bool should_poll(TimePoint now) const;
 
+  // Another thread has run between two polls. A brief turn, as the control thread takes for each batch of the log, is
+  // no contention: it delays a request no more than a wakeup would.
+  void record_interruption(Duration duration);
+
   // While the thread polls, it reports its total time on a run queue whenever needs_run_delay() is true.
   [[nodiscard]] bool needs_run_delay(TimePoint now) const;
   void record_run_delay(Duration total_delay, TimePoint now);

@@ -15,6 +15,10 @@ class PollingPolicyTest : public testing::Test {
       if (policy.should_poll(now)) polled_time += wait_time;
       policy.record_wait(wait_time);
       total_delay += wait_time * delay_percent / 100;
+      if (interruption > 0s && policy.should_poll(now) && total_delay >= reported_delay + interruption) {
+        policy.record_interruption(interruption);
+        reported_delay = total_delay;
+      }
     }
     return 100 * polled_time / duration;
   }
@@ -22,6 +26,8 @@ class PollingPolicyTest : public testing::Test {
   PollingPolicy policy{200us};
   TimePoint now = TimePoint() + 1h;
   Duration total_delay = 1s;
+  Duration interruption{};  // Unless it is 0, the delay consists of interruptions of this length.
+  Duration reported_delay = total_delay;
 };
 
 TEST_F(PollingPolicyTest, PollsOnlyWhileWaitsAreShort) {
@@ -34,6 +40,13 @@ TEST_F(PollingPolicyTest, StopsWhileTheCpuIsContendedAndResumesAfterwards) {
   EXPECT_LE(simulate_thread(30s, 100us, 10), 1);
   simulate_thread(8s, 100us, 0);
   EXPECT_EQ(simulate_thread(1s, 100us, 0), 100);
+}
+
+TEST_F(PollingPolicyTest, OnlyLongInterruptionsAreContention) {
+  interruption = 20us;
+  EXPECT_GE(simulate_thread(1s, 100us, 10), 99);
+  interruption = 1ms;
+  EXPECT_LE(simulate_thread(30s, 100us, 10), 1);
 }
 
 TEST_F(PollingPolicyTest, ContinuesWithinItsToleratedDelay) {
