@@ -89,6 +89,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Reading from peers](peer-reads.md)
 - [Peer reads on a congested network](peer-congestion.md)
 - [Slow members, and what members hold](slow-members.md)
+- [One queue of fills](fill-queue.md)
 - [A slow member that joins the shared cache](joining-slow-member.md)
 - [What 1,000 followers would need](many-followers.md)
 - [Structures per pack at 4 and 40 TB](pack-count.md)

@@ -97,12 +97,17 @@ Future<Result<DiskDevice::Contents>> MemoryDisk::open_files(uint64_t max_data_by
 Future<Status> MemoryDisk::grow_data(uint64_t old_byte_count, uint64_t new_byte_count) {
   FSTORE_CHECK(is_open_ && old_byte_count < new_byte_count);
   return enqueue_write([=, this]() -> Status {
-    if (new_byte_count > behavior_.max_data_bytes) {
+    if (new_byte_count > behavior_.max_data_bytes || behavior_.is_file_system_full) {
       return make_error(ErrorCode::kUnavailable, "cannot extend the data file: the file system is full");
     }
     record_change(&DiskFiles::data, new_byte_count);
     return {};
   });
+}
+
+Future<Status> MemoryDisk::reserve_index(uint64_t byte_count) {
+  if (!behavior_.is_file_system_full) reserved_index_bytes_ = std::max(reserved_index_bytes_, byte_count);
+  return make_ready_future(Status());
 }
 
 Future<Status> MemoryDisk::write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) {
@@ -117,7 +122,12 @@ Future<Status> MemoryDisk::write_data(uint64_t offset, std::string_view bytes, S
 
 Future<Status> MemoryDisk::write_index(uint64_t offset, std::string bytes) {
   FSTORE_CHECK(is_open_);
-  return enqueue_write([=, this, bytes = std::move(bytes)] { return write_file(&DiskFiles::index, offset, bytes); });
+  return enqueue_write([=, this, bytes = std::move(bytes)]() -> Status {
+    if (behavior_.is_file_system_full && offset >= std::max(reserved_index_bytes_, files_.index.get_size())) {
+      return make_error(ErrorCode::kUnavailable, "cannot extend the index file: the file system is full");
+    }
+    return write_file(&DiskFiles::index, offset, bytes);
+  });
 }
 
 Future<Status> MemoryDisk::sync_data() {

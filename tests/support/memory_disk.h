@@ -41,6 +41,7 @@ struct DiskBehavior {
   double write_error_probability = 0;  // A failed write stores its first half.
   bool fails_to_open = false;
   uint64_t max_data_bytes = UINT64_MAX;  // The file system is full once the data file has this size.
+  bool is_file_system_full = false;      // Neither file gets more space than it has reserved.
 };
 
 struct DiskCounters {
@@ -56,6 +57,7 @@ class MemoryDisk final : public DiskDevice {
 
   Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) override;
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
+  Future<Status> reserve_index(uint64_t byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
   Future<Status> sync_data() override;
@@ -106,6 +108,7 @@ class MemoryDisk final : public DiskDevice {
   DiskFiles durable_files_;
   std::deque<Change> unsynchronized_changes_;  // They lead from durable_files_ to files_.
 
+  uint64_t reserved_index_bytes_ = 0;
   bool is_open_ = false;
   uint64_t close_count_ = 0;
   bool is_hung_ = false;

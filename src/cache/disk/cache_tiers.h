@@ -16,6 +16,8 @@ class CacheTiers {
   [[nodiscard]] virtual bool has_peers() const = 0;
   // True while this disk or a peer's is fetching missing packs.
   [[nodiscard]] virtual bool is_filling() const = 0;
+  // True if the newest known checkpoint or an attached import uses the pack.
+  [[nodiscard]] virtual bool is_pack_live(PackId pack) const = 0;
   // True if the disks that this node can reach have nearly all pages.
   [[nodiscard]] virtual bool is_covered() const = 0;
 

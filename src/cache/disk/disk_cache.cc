@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kRolesPerSlice = 1024;
 constexpr Duration kFillPollInterval = 100ms;
+// A shorter failure, such as a stall or the lock of a process that is exiting, only interrupts the fill.
+constexpr Duration kMinUnusableTime = 5s;
 
 }  // namespace
 
@@ -40,9 +42,14 @@ void DiskCache::replace_catalog(std::span<const PackUsage> packs) {
 
 Task<Status> DiskCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
   if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) tracker_.finish_new_packs();
+  // The checkpoint of an import can arrive before apply_changes() has reported its packs, and does not wait for them.
+  const bool has_new_import = std::ranges::any_of(changes, [&](const PackUsage& usage) {
+    return is_import_pack(usage.pack) && usage.live_bytes > 0 &&
+           index_.find_pack(usage.pack).value_or(PackState()).use != PackState::Use::kLive;
+  });
   tracker_.begin_adoption();
   tracker_.apply_changes(changes);
-  filler_.observe_change(/*restarts_fill=*/false);
+  filler_.observe_change(/*restarts_fill=*/has_new_import);
   co_return co_await filler_.wait_for_new_packs();
 }
 
@@ -113,9 +120,9 @@ void DiskCache::set_member_id(uint64_t id, uint32_t new_disk_nonce) {
   executor_.post([this, id] { file_.set_member_id(id); });
 }
 
-bool DiskCache::is_filled() const {
-  return filler_.is_idle() || health_.is_suspended ||
-         (health_.read_alignment == 0 && open_attempted_.get_generation() > 0);
+bool DiskCache::is_unusable() const {
+  return (health_.is_suspended || health_.read_alignment == 0) &&
+         executor_.get_time() - kMinUnusableTime >= health_.failure_time.load();
 }
 
 DiskCacheStatistics DiskCache::get_statistics() const {

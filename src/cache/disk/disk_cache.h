@@ -52,7 +52,8 @@ class DiskCache {
 
   [[nodiscard]] DiskSource& get_source() { return source_; }
   // True if the disk has all that it can get for now, or is unusable.
-  [[nodiscard]] bool is_filled() const;
+  [[nodiscard]] bool is_filled() const { return is_idle() || is_unusable(); }
+  [[nodiscard]] bool is_idle() const { return filler_.is_idle(); }
   [[nodiscard]] DiskCacheStatistics get_statistics() const;
 
   // The id that the files hold, or 0. Both require that they are open.
@@ -62,6 +63,7 @@ class DiskCache {
 
  private:
   Task<> run(uint64_t database_id);
+  [[nodiscard]] bool is_unusable() const;
 
   Executor& executor_;
   DiskHealth health_;

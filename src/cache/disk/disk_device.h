@@ -23,6 +23,10 @@ inline AlignedBuffer allocate_aligned_buffer(size_t alignment, size_t byte_count
   return buffer;
 }
 
+// While clients read, a fill that is not late has one request of this size in the device at a time. A read then waits
+// for at most 1 ms on a cloud volume of 125 MiB/s, and the fill gets all the throughput that the reads leave.
+inline constexpr uint64_t kYieldingRequestBytes = 128 * kKiB;
+
 // One read of the data file. It cannot be cancelled: it outlives its completion, or the device's use by this process.
 class DiskRead {
  public:
@@ -55,6 +59,8 @@ class DiskDevice {
   virtual Future<Result<bool>> recreate_deleted_files() { return make_ready_future(Result<bool>(false)); }
   // Extends the data file with allocated space.
   virtual Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) = 0;
+  // Allocates space for the first `byte_count` bytes of the index file, without changing its size.
+  virtual Future<Status> reserve_index(uint64_t /*byte_count*/) { return make_ready_future(Status()); }
   // `bytes` is part of `owner`. `offset` is a multiple of kMaxAlignment, and the write is padded to one.
   virtual Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) = 0;
   virtual Future<Status> write_index(uint64_t offset, std::string bytes) = 0;

@@ -35,12 +35,17 @@ class DiskHealth {
   void record_finished_read(Duration latency, TimePoint now) {
     // Rarely written, because all threads share it.
     if (now - last_read_time_.load(std::memory_order_relaxed) >= 1ms) last_read_time_ = now;
-    if (latency > kMaxFastReadLatency) slow_read_count_.fetch_add(1, std::memory_order_relaxed);
     if (is_suspended && latency <= kMaxProbeLatency) is_suspended = false;
   }
   [[nodiscard]] TimePoint get_last_read_time() const { return last_read_time_; }
-  [[nodiscard]] uint64_t get_slow_read_count() const { return slow_read_count_; }
+  // A client of this node or of a peer has asked for a page.
+  void record_client_read(TimePoint now) {
+    if (now - client_read_time_.load(std::memory_order_relaxed) >= 100ms) client_read_time_ = now;
+  }
+  [[nodiscard]] bool has_recent_client_read(TimePoint now) const { return now - client_read_time_.load() < 1s; }
   void suspend_disk(Duration stall_duration) {
+    if (is_suspended) return;
+    failure_time = get_current_time();
     if (is_suspended.exchange(true)) return;
     record_rare_branch("disk suspended");
     report_error(
@@ -51,16 +56,17 @@ class DiskHealth {
   std::atomic<size_t> read_alignment = 0;
   // The device has stopped completing reads. It gets only probes, until one is faster than the store.
   std::atomic<bool> is_suspended = false;
+  // When it was last suspended, or the files first failed to open.
+  std::atomic<TimePoint> failure_time = kNoDeadline;
 
  private:
   static constexpr Duration kMaxProbeLatency = 25ms;
-  static constexpr Duration kMaxFastReadLatency = 2ms;
 
   mutable Mutex mutex_;
   std::string last_error_ ABSL_GUARDED_BY(mutex_);
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<uint64_t> error_count_ = 0;
-  alignas(64) std::atomic<uint64_t> slow_read_count_ = 0;
+  std::atomic<TimePoint> client_read_time_ = kDistantPast;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };
 

@@ -53,12 +53,27 @@ void DiskQueue::add_statistics(DiskCacheStatistics& statistics) const {
 }
 
 void DiskQueue::start_read(RangeRead& read) {
+  if (read.request->priority != Priority::kBackground) health_.record_client_read(read.start_time);
+  read.is_backfill = read.is_backfill && health_.has_recent_client_read(read.start_time);
+  if (read.is_backfill) {
+    if (!try_start_read(read, false, read.start_time)) backfill_reads_.push_back(read);
+    return start_next_backfill(read.start_time);
+  }
   const bool may_start_transfer = queue_.is_empty() && (transfers_.empty() || has_capacity());
   if (try_start_read(read, may_start_transfer, read.start_time)) return queue_.record_immediate_admission();
   if (read.request->is_sheddable) overload_time_ = read.start_time;
   const TimePoint refusal_time = queue_.get_next_refusal_time();
   queue_.push(read, *read.request, 1 + read.range.length / kPooledBufferBytes, read.start_time);
   if (queue_.get_next_refusal_time() < refusal_time) dispatch_needed_.notify_all();
+}
+
+void DiskQueue::start_next_backfill(TimePoint now) {
+  while (!backfill_reads_.empty() && (transfers_.empty() || has_capacity()) &&
+         std::ranges::none_of(transfers_, &Transfer::is_backfill)) {
+    RangeRead& read = take_first_read(backfill_reads_);
+    read.start_time = now;  // Its wait says nothing about the latency of other reads.
+    try_start_read(read, true, now);
+  }
 }
 
 void DiskQueue::start_probe(PackId pack, ByteRange range, TimePoint now) {
@@ -92,7 +107,7 @@ bool DiskQueue::try_start_read(RangeRead& read, bool may_start_transfer, TimePoi
     }
   }
   if (!may_start_transfer) return false;
-  Transfer& transfer = start_transfer(read.pack, read.range, location.extents, now);
+  Transfer& transfer = start_transfer(read.pack, read.range, location.extents, now, read.is_backfill);
   transfer.request_time = read.start_time;
   if (transfer.large_buffer) transfer.reservation = read.request->reservation;
   transfer.reads.push_back(read);
@@ -112,7 +127,8 @@ void DiskQueue::finish_read_later(RangeRead& read, SharedBytes pack_bytes) {
   });
 }
 
-DiskQueue::Transfer& DiskQueue::start_transfer(PackId pack, ByteRange range, const Extents& extents, TimePoint now) {
+DiskQueue::Transfer& DiskQueue::start_transfer(PackId pack, ByteRange range, const Extents& extents, TimePoint now,
+                                               bool is_backfill) {
   if (depth_ == 0) depth_ = static_cast<double>(device_.get_max_read_depth());
   if (free_transfers_.empty()) free_transfers_.push_back(&transfer_storage_.emplace_back(*this));
   Transfer& transfer = *free_transfers_.back();
@@ -123,6 +139,7 @@ DiskQueue::Transfer& DiskQueue::start_transfer(PackId pack, ByteRange range, con
   transfer.range.offset = range.offset / alignment * alignment;
   transfer.range.length = round_up(range.offset + range.length, alignment) - transfer.range.offset;
   transfer.extents = extents;
+  transfer.is_backfill = is_backfill;
   transfer.received_bytes = transfer.stall_check_count = 0;
   transfer.request_time = transfer.submission_time = now;
   if (transfer.range.length > kPooledBufferBytes) {
@@ -135,8 +152,10 @@ DiskQueue::Transfer& DiskQueue::start_transfer(PackId pack, ByteRange range, con
 
 void DiskQueue::start_next_extent(Transfer& transfer) {
   transfer.buffer = {};
-  transfer.extents.visit_range(transfer.range.offset + transfer.received_bytes,
-                               transfer.range.length - transfer.received_bytes, [&](uint64_t offset, uint64_t length) {
+  const uint64_t request_bytes = std::min(transfer.range.length - transfer.received_bytes,
+                                          transfer.is_backfill ? kYieldingRequestBytes : UINT64_MAX);
+  transfer.extents.visit_range(transfer.range.offset + transfer.received_bytes, request_bytes,
+                               [&](uint64_t offset, uint64_t length) {
                                  if (!transfer.buffer.empty()) return;
                                  transfer.offset = offset;
                                  transfer.buffer = {transfer.get_bytes() + transfer.received_bytes, length};
@@ -172,6 +191,7 @@ void DiskQueue::finish_extent(Transfer& transfer, int64_t result) {
   if (health_.is_suspended && transfers_.empty()) {
     start_transfer(transfer.pack, {transfer.range.offset, 1}, transfer.extents, now);  // A probe.
   }
+  if (!health_.is_suspended) start_next_backfill(now);
 }
 
 void DiskQueue::deliver_bytes(Transfer& transfer, TimePoint now) {
@@ -253,6 +273,7 @@ Task<> DiskQueue::detect_stalls() {
       }
       if (health_.is_suspended || transfer.stall_check_count >= kMaxTransferCheckCount + extra_count) {
         fail_reads(transfer.reads, now);
+        if (transfer.is_backfill || health_.is_suspended) fail_reads(backfill_reads_, now);
       }
     }
     if (health_.is_suspended) dispatch_needed_.notify_all();

@@ -46,6 +46,7 @@ class DiskQueue final : public RangeReader {
     TimePoint request_time;
     TimePoint submission_time;
     size_t stall_check_count = 0;
+    bool is_backfill = false;
     RangeReadList reads;
     const AlignedBuffer pooled_buffer;
     std::shared_ptr<const void> reservation;  // For `large_buffer`. See RequestContext.
@@ -66,7 +67,9 @@ class DiskQueue final : public RangeReader {
   // Returns false if the read needs a new transfer, and `may_start_transfer` is false.
   bool try_start_read(RangeRead& read, bool may_start_transfer, TimePoint now);
   void finish_read_later(RangeRead& read, SharedBytes pack_bytes);
-  Transfer& start_transfer(PackId pack, ByteRange range, const Extents& extents, TimePoint now);
+  Transfer& start_transfer(PackId pack, ByteRange range, const Extents& extents, TimePoint now,
+                           bool is_backfill = false);
+  void start_next_backfill(TimePoint now);
   void start_next_extent(Transfer& transfer);
   void finish_extent(Transfer& transfer, int64_t result);
   void deliver_bytes(Transfer& transfer, TimePoint now);
@@ -81,6 +84,7 @@ class DiskQueue final : public RangeReader {
   Executor& executor_ = Executor::get_current();
   BufferReader buffer_reader_{*this};
   FairQueue queue_;
+  RangeReadList backfill_reads_;  // They enter the device one at a time. See kYieldingRequestBytes.
   std::deque<Transfer> transfer_storage_;
   std::vector<Transfer*> free_transfers_;
   boost::intrusive::list<Transfer> transfers_;  // In the device, oldest first.

@@ -198,6 +198,16 @@ Future<Status> FileDevice::grow_data(uint64_t old_byte_count, uint64_t new_byte_
   });
 }
 
+Future<Status> FileDevice::reserve_index(uint64_t byte_count) {
+  return run_on_write_thread([=, this]() -> Status {
+    if (fallocate(index_file_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(byte_count)) == 0 ||
+        errno == EOPNOTSUPP)
+      return {};
+    const int error_number = errno;
+    return make_file_error(fmt::format("allocate {} bytes for {}", byte_count, kIndexFileName), error_number);
+  });
+}
+
 Future<Status> FileDevice::write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) {
   return run_on_write_thread([=, this, owner = std::move(owner)] { return write_data_blocking(offset, bytes); });
 }

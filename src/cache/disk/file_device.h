@@ -27,6 +27,7 @@ class FileDevice final : public DiskDevice {
   Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) override;
   Future<Result<bool>> recreate_deleted_files() override;
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
+  Future<Status> reserve_index(uint64_t byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
   Future<Status> sync_data() override;

@@ -1,6 +1,7 @@
 #include "cache/disk/pack_file.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/base/coverage.h"
 #include "storage/format/coding.h"
@@ -14,10 +15,6 @@ constexpr uint64_t kGrowthDivisor = 8;
 constexpr uint64_t kMinGrowthBytes = 32 * kMiB;
 constexpr uint64_t kMaxGrowthBytes = 8 * kGiB;
 constexpr Duration kRetryInterval = 1s;
-// A read can queue behind one write, so writes are short.
-constexpr uint64_t kWriteBytes = 256 * kKiB;
-// The resolution of timers. Shorter delays accumulate.
-constexpr Duration kMinWriteDelay = 1ms;
 
 struct Record {
   PackId pack = 0;
@@ -83,11 +80,13 @@ Task<> PackFile::open_files(uint64_t database_id, Signal& attempted) {
         co_await device_.open_files(get_data_capacity_bytes(), max_record_count_ * sizeof(Record));
     if (!contents) {
       health_.report_error(contents.error());
+      if (attempted.get_generation() == 0) health_.failure_time = get_current_time();
       attempted.notify_all();
       continue;
     }
     block_count_ = static_cast<uint32_t>(contents->data_bytes / kDiskBlockBytes);
     load_records(contents->index);
+    reserve_records(contents->data_bytes);  // Earlier versions did not.
     health_.read_alignment = contents->read_alignment;
     spdlog::info("disk cache: found {} MiB in {} ms", index_.get_totals().stored_bytes / kMiB,
                  to_milliseconds(get_current_time() - start_time));
@@ -104,6 +103,7 @@ Task<> PackFile::monitor_files() {
     health_.report_error({ErrorCode::kUnavailable, "the files were deleted: " + outcome});
     if (!is_recreated) continue;
     ++recreation_count_;
+    reserve_records(block_count_ * kDiskBlockBytes);
     write_member_record();
     for (size_t shard_index = 0; shard_index < PackIndex::kShardCount; ++shard_index) {
       for (const PackId pack : list_shard_packs(index_, shard_index)) remove_pack(pack);
@@ -198,6 +198,10 @@ void PackFile::write_member_record() {
                         encode_record({member_id_, database_id_, get_disk_nonce().value_or(0)}));
 }
 
+Future<Status> PackFile::reserve_records(uint64_t data_bytes) {
+  return device_.reserve_index(compute_capacity(data_bytes) - data_bytes);
+}
+
 Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
   if (block_count_ == max_block_count_ || get_current_time() < next_growth_time_) co_return false;
   const uint64_t old_bytes = block_count_ * kDiskBlockBytes;
@@ -206,7 +210,8 @@ Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
     const uint64_t new_bytes = std::min(old_bytes + round_up(std::max(step_bytes, min_byte_count), kDiskBlockBytes),
                                         get_data_capacity_bytes());
     if (new_bytes == old_bytes) break;
-    const Status status = co_await device_.grow_data(old_bytes, new_bytes);
+    Status status = co_await reserve_records(new_bytes);
+    if (status) status = co_await device_.grow_data(old_bytes, new_bytes);
     if (status) {
       const uint32_t old_count = std::exchange(block_count_, static_cast<uint32_t>(new_bytes / kDiskBlockBytes));
       allocator_.add_free_blocks(old_count, block_count_ - old_count);
@@ -232,30 +237,34 @@ void PackFile::erase_record(uint32_t record_index) {
   free_records_.push_back(record_index);
 }
 
-Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes, bool is_paced) {
-  const uint64_t recreation_count = recreation_count_;
-  Future<Status> padding = make_ready_future(Status());
-  for (uint64_t offset = 0; offset < bytes->size();) {
-    std::optional<ByteRange> part;
-    allocation.extents.visit_range(offset, std::min(kWriteBytes, bytes->size() - offset),
-                                   [&](uint64_t file_offset, uint64_t length) {
-                                     if (!part) part = ByteRange{file_offset, length};
-                                   });
-    FSTORE_CHECK(part);
-    if (const TimePoint now = get_current_time(); is_paced) {
-      const TimePoint start_time = pacer_.schedule_write(part->length, health_.get_slow_read_count(), now);
-      if (start_time > now + kMinWriteDelay) co_await sleep_until(start_time);
-    }
-    const auto written_range = make_interval(part->offset, round_up(part->length, kDiskBlockBytes));
-    stale_ranges_.subtract(written_range);
-    unconfirmed_ranges_.subtract(written_range);
-    if (offset + part->length == bytes->size()) padding = erase_padding(allocation.extents, bytes->size());
-    FSTORE_CO_RETURN_IF_ERROR(
-        co_await device_.write_data(part->offset, std::string_view(*bytes).substr(offset, part->length), bytes));
-    offset += part->length;
-    written_bytes_ += round_up(part->length, DiskDevice::kMaxAlignment);
+Task<Status> PackFile::write_range(Extents extents, SharedBytes bytes, ByteRange range) {
+  std::vector<Future<Status>> writes;
+  for (const uint64_t end_offset = range.offset + range.length; range.offset < end_offset;) {
+    const uint64_t request_bytes = std::min(kWriteBytes, end_offset - range.offset);
+    extents.visit_range(range.offset, request_bytes, [&](uint64_t file_offset, uint64_t length) {
+      const auto written_range = make_interval(file_offset, round_up(length, kDiskBlockBytes));
+      stale_ranges_.subtract(written_range);
+      unconfirmed_ranges_.subtract(written_range);
+      if (range.offset + length == bytes->size()) writes.push_back(erase_padding(extents, bytes->size()));
+      writes.push_back(device_.write_data(file_offset, std::string_view(*bytes).substr(range.offset, length), bytes));
+      range.offset += length;
+    });
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await padding);
+  // Writes complete in order, so only the first wait suspends.
+  for (Future<Status>& write : std::views::reverse(writes)) FSTORE_CO_RETURN_IF_ERROR(co_await write);
+  written_bytes_ += round_up(range.length, DiskDevice::kMaxAlignment);
+  co_return Status();
+}
+
+Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes, WriteSchedule schedule) {
+  FSTORE_CHECK(bytes->size() <= allocation.extents.get_byte_count());
+  const uint64_t recreation_count = recreation_count_;
+  for (uint64_t offset = 0; offset < bytes->size();) {
+    uint64_t length = bytes->size() - offset;
+    if (schedule) length = std::min(length, co_await schedule(offset));
+    FSTORE_CO_RETURN_IF_ERROR(co_await write_range(allocation.extents, bytes, {offset, length}));
+    offset += length;
+  }
   const Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
   FSTORE_CO_RETURN_IF_ERROR(
       co_await device_.write_index(allocation.record_index * sizeof(Record), encode_record(record)));

@@ -6,7 +6,6 @@
 #include "cache/disk/disk_device.h"
 #include "cache/disk/disk_health.h"
 #include "cache/disk/pack_index.h"
-#include "cache/disk/write_pacer.h"
 
 namespace fstore {
 
@@ -18,6 +17,12 @@ class PackFile {
     Extents extents;
     uint32_t record_index = 0;
   };
+
+  // A read can queue behind one write, so writes are short.
+  static constexpr uint64_t kWriteBytes = 256 * kKiB;
+  // Resumes once the byte at the given offset of a pack is due, and returns how many are due from there: a multiple of
+  // kDiskBlockBytes, or at least the rest.
+  using WriteSchedule = absl::AnyInvocable<Task<uint64_t>(uint64_t)>;
 
   // `capacity_bytes` limits both files together.
   PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uint64_t capacity_bytes);
@@ -34,8 +39,8 @@ class PackFile {
   // Finds out whether a full file system has space again. Not concurrent with allocate_pack().
   Task<> retry_growth() { co_await grow_file(0); }
   void release_allocation(const Allocation& allocation);
-  // After a success, the caller adds the allocation to the index. If `is_paced`, the writes yield to slow reads.
-  Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes, bool is_paced = false);
+  // After a success, the caller adds the allocation to the index. Without `schedule`, all bytes are due at once.
+  Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes, WriteSchedule schedule = nullptr);
   // Does nothing unless the pack is stored.
   void remove_pack(PackId pack);
   // Durably overwrites what is left of the packs that were removed before the call, by this process or an earlier one.
@@ -63,7 +68,11 @@ class PackFile {
   std::optional<uint32_t> allocate_record();
   void write_member_record();
   void erase_record(uint32_t record_index);
+  // Allocates a record for each block, so that a full file system leaves all of the data file usable.
+  Future<Status> reserve_records(uint64_t data_bytes);
   Task<bool> grow_file(uint64_t min_byte_count);
+  // Queues all requests at once, so that the device does not wait for this executor between them.
+  Task<Status> write_range(Extents extents, SharedBytes bytes, ByteRange range);
   Future<Status> write_zeros(uint64_t offset, uint64_t length);
   // Overwrites the rest of the last block of a pack of `byte_count` bytes.
   Future<Status> erase_padding(const Extents& extents, uint64_t byte_count);
@@ -80,7 +89,6 @@ class PackFile {
   uint32_t record_count_ = 0;
   std::vector<uint32_t> free_records_;
   ExtentAllocator allocator_;
-  WritePacer pacer_;
   boost::icl::interval_set<uint64_t> stale_ranges_;  // Of the data file. They may hold the bytes of removed packs.
   // Taken from `stale_ranges_` by an erasure that is running or has failed.
   boost::icl::interval_set<uint64_t> unconfirmed_ranges_;

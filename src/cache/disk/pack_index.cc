@@ -46,7 +46,6 @@ PackLocation PackIndex::locate_pack(PackId pack, bool counts_read) {
   if (counts_read) {
     decay_read_count(state);
     if (state.read_count < UINT16_MAX) ++state.read_count;
-    if (!state.is_stored() && !has_missed_.load(std::memory_order_relaxed)) has_missed_ = true;
   }
   if (state.is_buffered) {
     const SharedBytes& buffer = shard.buffers.at(pack);

@@ -17,7 +17,7 @@ struct PackState {
   enum class Use : uint8_t {
     kUnknown,   // Not yet compared with the catalog.
     kLive,      // In the catalog.
-    kNew,       // In a checkpoint that waits for it.
+    kNew,       // In a checkpoint that waits for it, or buffered since then.
     kStaged,    // Of an import that is not committed yet.
     kReleased,  // Needed only by older snapshots.
   };
@@ -80,8 +80,6 @@ class PackIndex {
 
   [[nodiscard]] std::optional<PackState> find_pack(PackId pack) const;
   PackLocation locate_pack(PackId pack, bool counts_read);
-  // True if a counted read has found its pack missing since the last call.
-  bool take_miss_flag() { return has_missed_.exchange(false, std::memory_order_relaxed); }
   // A null `buffer` removes the pack's buffer.
   void set_buffer(PackId pack, SharedBytes buffer);
   // Returns false, and does nothing, if the pack is no longer at `extents`.
@@ -111,7 +109,6 @@ class PackIndex {
 
   std::array<Shard, kShardCount> shards_;
   std::atomic<uint8_t> decay_epoch_ = 0;
-  std::atomic<bool> has_missed_ = false;
   HoldingObserver observe_holding_;
   alignas(64) Totals totals_;
   mutable Mutex groups_mutex_;  // Acquired after a shard's.

@@ -15,11 +15,10 @@ enum class PackRole : uint8_t {
 
 struct PackFetch {
   PackId pack = 0;
-  uint32_t byte_count = 0;       // Without the trailer.
-  bool is_urgent = false;        // An adoption or most reads wait for it.
-  bool needs_store = false;      // A copy with a correct trailer had a damaged page.
-  bool yields_to_reads = false;  // Clients are waiting for pages on the same link.
-  TimePoint checkpoint_time;     // When the newest checkpoint reached this disk.
+  uint32_t byte_count = 0;                   // Without the trailer.
+  bool is_urgent = false;                    // It is new or overdue. Any other fetch is a backfill.
+  bool needs_store = false;                  // A copy with a correct trailer had a damaged page.
+  TimePoint checkpoint_time = kDistantPast;  // Of a new pack: when its checkpoint reached this disk.
 };
 
 // Tells a disk which packs to store, and delivers them. This base class is for a disk that is alone: it owns every

@@ -8,7 +8,11 @@ namespace fstore {
 using Use = PackState::Use;
 
 void PackTracker::replace_catalog(std::span<const PackUsage> packs) {
-  for (const PackUsage& usage : packs) set_pack_use(usage, Use::kLive);
+  for (const PackUsage& usage : packs) {
+    const bool is_recent = has_catalog_ && (new_packs_.contains(usage.pack) || is_unknown_checkpoint_pack(usage.pack));
+    set_pack_use(usage, Use::kLive);
+    if (is_recent) mark_overdue(usage.pack);
+  }
   if (has_catalog_.exchange(true)) {
     release_packs([&](PackId pack, const PackState& state) {
       return (state.use == Use::kLive || state.use == Use::kNew) &&
@@ -18,14 +22,18 @@ void PackTracker::replace_catalog(std::span<const PackUsage> packs) {
   new_packs_.clear();
 }
 
+// The tables of an import are visible already, so nothing is gained by waiting for its packs.
+bool PackTracker::is_unknown_checkpoint_pack(PackId pack) const {
+  return !is_import_pack(pack) && !index_.find_pack(pack) && supplier_.has_roles();
+}
+
 void PackTracker::apply_changes(std::span<const PackUsage> changes) {
   for (const PackUsage& usage : changes) {
     if (usage.live_bytes == 0) {
       release_pack(usage.pack);
       continue;
     }
-    // The tables of an import are visible already, so nothing is gained by waiting for its packs.
-    if (!is_import_pack(usage.pack) && !index_.find_pack(usage.pack) && supplier_.has_roles()) {
+    if (is_unknown_checkpoint_pack(usage.pack)) {
       (supplier_.get_role(usage.pack) != PackRole::kNone ? new_packs_ : unowned_new_packs_).insert(usage.pack);
     }
     set_pack_use(usage, new_packs_.contains(usage.pack) ? Use::kNew : Use::kLive);
@@ -47,7 +55,7 @@ void PackTracker::update_role(PackId pack) {
     state.use = Use::kNew;
     new_packs_.insert(pack);
   });
-  if (role == PackRole::kNone) finish_new_pack(pack);
+  if (role == PackRole::kNone) finish_urgent_pack(pack);
 }
 
 void PackTracker::set_pack_use(const PackUsage& usage, Use use) {
@@ -67,6 +75,7 @@ void PackTracker::set_pack_use(const PackUsage& usage, Use use) {
 
 void PackTracker::release_pack(PackId pack) {
   new_packs_.erase(pack);
+  overdue_packs_.erase(pack);
   index_.edit_pack(pack, [&](PackState& state) {
     if (std::exchange(state.use, Use::kReleased) == Use::kReleased || !state.is_stored()) return;
     const TimePoint now = release_times_[pack] = get_current_time();
@@ -115,13 +124,24 @@ bool PackTracker::pop_release() {
   return true;
 }
 
-void PackTracker::finish_new_pack(PackId pack) {
-  if (new_packs_.erase(pack) > 0) index_.edit_pack(pack, [](PackState& state) { state.use = Use::kLive; });
+void PackTracker::mark_overdue(PackId pack) {
+  finish_urgent_pack(pack);
+  const PackState state = index_.find_pack(pack).value_or(PackState());
+  if (state.use != Use::kLive || !state.needs_fill()) return;
+  overdue_packs_.insert(pack);
+  if (overdue_packs_.size() > kMaxOverdueCount) overdue_packs_.erase(overdue_packs_.begin());
 }
 
 void PackTracker::finish_new_packs() {
-  while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
+  for (const PackId pack : list_new_packs()) {
+    if (!index_.find_pack(pack).value_or(PackState()).is_buffered) mark_overdue(pack);
+  }
   unowned_new_packs_.clear();
+}
+
+void PackTracker::finish_urgent_pack(PackId pack) {
+  overdue_packs_.erase(pack);
+  if (new_packs_.erase(pack) > 0) index_.edit_pack(pack, [](PackState& state) { state.use = Use::kLive; });
 }
 
 }  // namespace fstore

@@ -14,10 +14,14 @@ namespace fstore {
 // executor.
 class PackTracker {
  public:
+  // Two minutes of packs at 65 MB/s.
+  static constexpr size_t kMaxOverdueCount = 1024;
+
   PackTracker(const PackSupplier& supplier, PackIndex& index, PackFile& file)
       : supplier_(supplier), index_(index), file_(file) {}
 
-  // `packs` is complete, and sorted by id.
+  // `packs` is complete, and sorted by id. Those that an earlier catalog lacked become overdue, unless they are
+  // imported.
   void replace_catalog(std::span<const PackUsage> packs);
   // Packs that this disk owns and did not know become new, unless they are imported. So do the other unknown ones if
   // their role changes before finish_new_packs().
@@ -39,9 +43,14 @@ class PackTracker {
 
   // Those in PackState::Use::kNew.
   [[nodiscard]] std::vector<PackId> list_new_packs() const { return {new_packs_.begin(), new_packs_.end()}; }
-  // Makes a new pack live, so that no adoption waits for it any longer.
-  void finish_new_pack(PackId pack);
+  // The packs of recent checkpoints that the disk lacks, and that no adoption waits for. They are live.
+  [[nodiscard]] const std::set<PackId>& get_overdue_packs() const { return overdue_packs_; }
+  // Only a missing pack becomes overdue. Beyond kMaxOverdueCount, the oldest pack stops being overdue.
+  void mark_overdue(PackId pack);
+  // Makes the new packs overdue, except for the buffered ones.
   void finish_new_packs();
+  // The pack is neither new nor overdue afterwards. If it is missing, it is left to a backfill.
+  void finish_urgent_pack(PackId pack);
 
   // Thread-safe.
   [[nodiscard]] bool has_catalog() const { return has_catalog_; }
@@ -55,6 +64,8 @@ class PackTracker {
 
   // Returns false, and removes no pack, if the first element of release_queue_ does not count.
   bool pop_release();
+  // True if a checkpoint has written the pack since the last catalog or changes.
+  [[nodiscard]] bool is_unknown_checkpoint_pack(PackId pack) const;
   void set_pack_use(const PackUsage& usage, PackState::Use use);
 
   const PackSupplier& supplier_;
@@ -64,6 +75,7 @@ class PackTracker {
   bool is_adopting_ = false;
   std::set<PackId> new_packs_;
   std::set<PackId> unowned_new_packs_;
+  std::set<PackId> overdue_packs_;
   std::map<PackId, TimePoint> release_times_;
   std::deque<Release> release_queue_;  // An element counts if release_times_ has it too.
 };

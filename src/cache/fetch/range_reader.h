@@ -38,6 +38,7 @@ class RangeRead : public FairQueue::Entry,
   ByteRange range;
   size_t page_count = 0;            // Of this node's own reads.
   std::optional<PageKey> page_key;  // If the range is exactly one page.
+  bool is_backfill = false;         // Of a peer's disk. It yields to the reads of clients.
   const RequestContext* request = nullptr;
   TimePoint start_time;
 };

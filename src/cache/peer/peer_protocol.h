@@ -29,6 +29,8 @@ inline constexpr uint32_t kPeerProtocolVersion = 1;
 
 // Of one request.
 inline constexpr size_t kMaxPeerRangeBytes = 256 * kKiB;
+// With kFillTenant, this PeerRequest::weight_percent denotes a copy that nothing waits for.
+inline constexpr uint16_t kBackfillWeightPercent = 50;
 
 struct PeerHello {
   static constexpr PeerMessageType kType = PeerMessageType::kHello;

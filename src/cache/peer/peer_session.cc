@@ -80,6 +80,7 @@ PeerSession::ServedRead* PeerSession::start_disk_read(const PeerRequest& request
   read->message_index = message_index_;
   read->pack = request.pack;
   read->range = {request.offset, request.length};
+  read->is_backfill = request.tenant == kFillTenant && request.weight_percent == kBackfillWeightPercent;
   read->start_time = get_current_time();
   read->context = {.priority = priority_,
                    .deadline = request.timeout_ms != 0 ? read->start_time + request.timeout_ms * 1ms : kNoDeadline,

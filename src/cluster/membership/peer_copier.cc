@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/disk/pack_trailer.h"
+#include "cache/peer/peer_protocol.h"
 #include "runtime/base/coverage.h"
 #include "storage/format/page_reference.h"
 
@@ -13,11 +14,8 @@ constexpr Duration kMinUrgentTimeout = 400ms;
 constexpr Duration kMinBackfillTimeout = 1s;
 constexpr Duration kSlowHolderTimeout = 30s;
 constexpr Duration kAvoidanceTime = 5s;
-// More would only queue at the source, and make every copy late.
-constexpr size_t kMaxBackfillsPerSource = 2;
-// A copy has at most 1 MiB in flight, so this bounds what a client's page can queue behind. See
-// journal/slow-members.md.
-constexpr size_t kMaxYieldingBackfillCount = 1;
+// A copy has at most 1 MiB in flight, so this bounds what a client's page can queue behind. See journal/fill-queue.md.
+constexpr size_t kMaxBackfillCopyCount = 2;
 // Source::recent_bytes halve whenever this much has been requested.
 constexpr uint64_t kDecayBytes = 32 * kMaxPackBytes;
 
@@ -33,13 +31,11 @@ Task<SharedBytes> PeerCopier::copy_from_holders(PackFetch fetch) {
       if (!tried_ids.contains(holder->id) && !is_avoided(holder->id)) ids.push_back(holder->id);
     }
     if (ids.empty()) break;
-    const auto is_busy = [&](MemberId id) { return sources_[id].pending_count >= kMaxBackfillsPerSource; };
-    const MemberId id = std::ranges::min(
-        ids, {}, [&](MemberId holder) { return std::pair(is_busy(holder), sources_[holder].recent_bytes); });
-    if ((is_busy(id) && !fetch.is_urgent) || (fetch.yields_to_reads && backfill_count_ >= kMaxYieldingBackfillCount)) {
+    if (!fetch.is_urgent && backfill_count_ >= kMaxBackfillCopyCount) {
       co_await copy_ended_.wait();
       continue;
     }
+    const MemberId id = std::ranges::min(ids, {}, [&](MemberId holder) { return sources_[holder].recent_bytes; });
     tried_ids.insert(id);
     if (SharedBytes bytes = co_await copy_from_member(fetch, id)) co_return bytes;
   }
@@ -59,14 +55,13 @@ Task<SharedBytes> PeerCopier::copy_from_slow_holders(PackFetch fetch) {
 }
 
 void PeerCopier::record_request(MemberId id, uint64_t byte_count) {
-  ++sources_[id].pending_count;
   sources_[id].recent_bytes += byte_count;
   bytes_since_decay_ += byte_count;
   if (bytes_since_decay_ < kDecayBytes) return;
   bytes_since_decay_ = 0;
   for (auto& [source_id, source] : sources_) source.recent_bytes /= 2;
   std::erase_if(sources_, [placement = placement_.get_placement()](const auto& entry) {
-    return entry.second.pending_count == 0 && placement->find_member(entry.first) == nullptr;
+    return placement->find_member(entry.first) == nullptr;
   });
 }
 
@@ -80,7 +75,6 @@ Task<SharedBytes> PeerCopier::copy_pack(PackFetch fetch, MemberId id, Duration m
   backfill_count_ += fetch.is_urgent ? 0 : 1;
   Result<SharedBytes> bytes = co_await read_pack(fetch, *member, deadline);
   backfill_count_ -= fetch.is_urgent ? 0 : 1;
-  --sources_[id].pending_count;
   copy_ended_.notify_all();
   const bool has_timed_out = !bytes && get_current_time() >= deadline;
   if (bytes || has_timed_out) timer_.record_transfer(fetch.byte_count, get_current_time() - start_time);
@@ -104,7 +98,10 @@ Task<SharedBytes> PeerCopier::copy_pack(PackFetch fetch, MemberId id, Duration m
 
 // A pack that version 0.2.0 stored ends before the trailer.
 Task<Result<SharedBytes>> PeerCopier::read_pack(PackFetch fetch, Member member, TimePoint deadline) {
-  const RequestContext request{.priority = Priority::kBackground, .deadline = deadline, .tenant = kFillTenant};
+  const RequestContext request{.priority = Priority::kBackground,
+                               .deadline = deadline,
+                               .tenant = kFillTenant,
+                               .weight = fetch.is_urgent ? 1 : kBackfillWeightPercent / 100.0F};
   const Result<SharedBytes> trailer =
       co_await client_.read_pack_range(member, fetch.pack, {fetch.byte_count, kPackTrailerBytes}, request);
   if (!trailer && trailer.error().code != ErrorCode::kNotFound) co_return trailer;

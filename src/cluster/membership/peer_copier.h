@@ -29,7 +29,6 @@ class PeerCopier {
 
  private:
   struct Source {
-    size_t pending_count = 0;
     uint64_t recent_bytes = 0;  // They include those of pending copies, and decay.
     TimePoint timeout_time = kDistantPast;
   };

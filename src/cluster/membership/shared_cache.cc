@@ -112,8 +112,9 @@ DiskCacheStatistics SharedCache::get_statistics() const {
   statistics.requested_copy_count = membership_.get_requested_copy_count();
   statistics.unreachable_peer_count = unreachable_peer_count_;
   statistics.is_address_unreachable = is_address_unreachable_;
-  if (disk_ && !disk_->is_filled()) {
-    const uint64_t free_bytes = statistics.capacity_bytes - std::min(statistics.capacity_bytes, statistics.used_bytes);
+  const uint64_t free_bytes = statistics.capacity_bytes - std::min(statistics.capacity_bytes, statistics.used_bytes);
+  // A disk that was filled and has fallen behind catches up, unless it is too small.
+  if (disk_ && (!disk_->is_filled() || statistics.unfilled_bytes <= free_bytes)) {
     statistics.remaining_fill_bytes = std::min(statistics.unfilled_bytes, free_bytes);
   }
   return statistics;

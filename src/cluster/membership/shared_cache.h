@@ -30,6 +30,9 @@ class SharedCache final : public CacheTiers {
   [[nodiscard]] bool is_placed() const override { return supplier_.has_roles() && live_packs_.is_complete(); }
   [[nodiscard]] bool has_peers() const override { return placement_.get_placement()->has_peers(); }
   [[nodiscard]] bool is_filling() const override { return (disk_ && !disk_->is_filled()) || is_any_peer_filling_; }
+  [[nodiscard]] bool is_pack_live(PackId pack) const override {
+    return placement_.get_holder_index().find_pack(pack).live_bytes > 0;
+  }
   [[nodiscard]] bool is_covered() const override { return get_statistics().is_covered(); }
   void replace_catalog(std::vector<PackUsage> packs) override;
   Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,

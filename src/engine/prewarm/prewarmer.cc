@@ -117,7 +117,12 @@ Task<> Prewarmer::run(const HotPageSaver* hot_pages) {
     warm_restart_count_ = restart_count;
     spdlog::info("prewarming finished after {} ms with {} MiB in memory",
                  to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
-    while (get_restart_count() == restart_count) co_await sleep_for(kRestartPollInterval);
+    // A disk that was unusable has to be filled if it recovers.
+    for (bool is_final = false; get_restart_count() == restart_count; co_await sleep_for(kRestartPollInterval)) {
+      if (is_final) continue;
+      is_final = disk_ == nullptr || disk_->is_idle();
+      warm_restart_count_ = is_final || disk_->is_filled() ? restart_count : UINT64_MAX;
+    }
   }
 }
 
@@ -294,10 +299,11 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   co_return missing_bytes;
 }
 
-// Fetching such a page from the store would repeat a fill's download on every node, outside the fleet's budget.
+// Fetching such a page from the store would repeat a fill's download on every node, outside the fleet's budget. No fill
+// delivers a pack that was released after the pass began.
 bool Prewarmer::awaits_fill(const PageReference& page) const {
   return (get_current_time() < fill_priority_end_time_ || tiers_.has_peers()) && tiers_.is_filling() &&
-         fetcher_.needs_store(page);
+         fetcher_.needs_store(page) && tiers_.is_pack_live(page.pack);
 }
 
 Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGroup& requests) {

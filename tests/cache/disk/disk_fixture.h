@@ -45,7 +45,7 @@ class DiskFixture : public testing::Test {
   PackUsage upload_pack(PackId pack, size_t block_count = 1) {
     std::string bytes;
     std::vector<PageReference>& references = pages_[pack] = {};
-    while (references.size() < block_count * kPagesPerBlock) {
+    while (references.size() < block_count * kPagesPerBlock || bytes.size() <= (block_count - 1) * kDiskBlockBytes) {
       const PagePointer page = make_page(++page_count_);
       references.push_back(make_reference(*page, pack, bytes.size()));
       bytes += page->get_bytes();

@@ -121,6 +121,48 @@ TEST_F(DiskQueueTest, PeriodOfHighLatencyCausesNoBacklog) {
   EXPECT_LE(client.served.get_percentile(100), 30ms);
 }
 
+TEST_F(DiskQueueTest, BackfillsOfPeersEnterTheDeviceOneAtATimeWhileClientsRead) {
+  struct BackfillRead final : RangeRead {
+    std::optional<PageReference> finish_read(RangeOutcome result, std::string_view, TimePoint) override {
+      outcome = result;
+      return std::nullopt;
+    }
+    std::optional<RangeOutcome> outcome;
+  };
+  const RequestContext request;
+  std::array<BackfillRead, 20> reads;
+  const auto start_reads = [&] {
+    const Executor::Scope scope(executor_);
+    for (PackId pack = 1; BackfillRead & read : reads) {
+      RangeReaders readers;
+      get_cache().get_source().add_readers(pack, request.priority, readers);
+      read.pack = pack++;
+      read.range = {0, 4 * kKiB};
+      read.is_backfill = true;
+      read.request = &request;
+      read.start_time = executor_.get_time();
+      read.outcome.reset();
+      readers.front()->start_read(read);
+    }
+  };
+  const auto count_outcomes = [&](RangeOutcome outcome) {
+    return std::ranges::count(reads, std::optional(outcome), &BackfillRead::outcome);
+  };
+  disk_.get_behavior().read_latency = 2ms;
+  start_reads();
+  scheduler_.run_for(21ms);
+  EXPECT_EQ(count_outcomes(RangeOutcome::kStoredBytes), reads.size());
+
+  Client client{1000};
+  run_clients({&client}, 10ms);
+  start_reads();
+  scheduler_.run_for(21ms);
+  EXPECT_EQ(count_outcomes(RangeOutcome::kStoredBytes), 10);
+  disk_.hang();
+  scheduler_.run_for(1s);
+  EXPECT_EQ(count_outcomes(RangeOutcome::kFailed), 10);
+}
+
 TEST_F(DiskQueueTest, HealthyDiskNeedsNoPeer) {
   add_peer();
   Client client{40'000};

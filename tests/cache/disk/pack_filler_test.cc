@@ -173,25 +173,25 @@ TEST_F(PackFillerTest, CheckpointDoesNotWaitForAHungDisk) {
   EXPECT_TRUE(wait_for_coverage());
 }
 
-TEST_F(PackFillerTest, PacksThatAnAdoptionDidNotWaitForAreNotPaced) {
-  struct SecondCopySupplier final : PackSupplier {
-    using PackSupplier::PackSupplier;
-    [[nodiscard]] PackRole get_role(PackId /*pack*/) const override { return PackRole::kOwner; }
-  };
-  constexpr size_t kBlockCount = kMiB / 2 / kDiskBlockBytes;
-  supplier_ = std::make_unique<SecondCopySupplier>(fill_store_);
-  options_.capacity_bytes = get_capacity_bytes(140 * kBlockCount);
-  options_.fill.buffer_bytes = kMaxPackBytes;
-  add_packs(1);
+TEST_F(PackFillerTest, CheckpointOfAnUnreportedImportRestartsTheFill) {
   start_and_fill();
-  std::vector<PackUsage> new_packs;
-  for (PackId pack = 2; pack < 130; ++pack) new_packs.push_back(upload_pack(pack, kBlockCount));
+  const PackUsage imported = upload_pack(get_first_import_pack(1));
+  ASSERT_TRUE(add_checkpoint({imported}));
+  ASSERT_TRUE(scheduler_.run_until([&] { return get_cache().is_filled(); }));
+  EXPECT_TRUE(has_pack(imported.pack));
+}
+
+TEST_F(PackFillerTest, DiskCountsAsFilledOnlyAfterALongStall) {
+  add_packs(1000);
+  start_process();
+  ASSERT_TRUE(scheduler_.run_until([&] { return get_statistics().get_coverage_percent() >= 10; }));
   disk_.hang();
-  ASSERT_TRUE(add_checkpoint(new_packs));
-  disk_.resume();
-  disk_.get_behavior().read_latency = 3ms;
-  run_reads(1500ms, 1ms, [] { return 1; });  // The pacer would need 2 s for the 64 MiB.
-  EXPECT_EQ(get_statistics().get_coverage_percent(), 100);
+  start_read(pages_.at(1000));
+  scheduler_.run_for(2s);
+  ASSERT_TRUE(get_statistics().is_suspended);
+  EXPECT_FALSE(get_cache().is_filled());
+  scheduler_.run_for(5s);
+  EXPECT_TRUE(get_cache().is_filled());
 }
 
 TEST_F(PackFillerTest, HotPacksDisplaceColdOnesAsTheHotSetMoves) {
@@ -259,6 +259,16 @@ TEST_F(PackFillerTest, FullFileSystemIsUsedAsFarAsItGoes) {
   EXPECT_EQ(list_missing_packs().size(), 5);
   disk_.get_behavior() = {};
   EXPECT_TRUE(wait_for_coverage(3s));
+}
+
+TEST_F(PackFillerTest, FullFileSystemLeavesEveryBlockOfTheDataFileUsable) {
+  add_packs(1);
+  start_and_fill();
+  disk_.get_behavior().is_file_system_full = true;
+  add_packs(disk_.get_files().data.get_size() / kDiskBlockBytes - 1);
+  replace_catalog();
+  EXPECT_TRUE(wait_for_coverage());
+  EXPECT_EQ(get_statistics().error_count, 0);
 }
 
 TEST_F(PackFillerTest, DiskThatFailsEveryWriteDoesNotKeepDownloadingTheDatabase) {

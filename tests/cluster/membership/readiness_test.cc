@@ -77,6 +77,43 @@ TEST_F(ReadinessTest, EmptyFollowerIsUsableThroughItsPeer) {
   EXPECT_TRUE(get_status(2).disk.is_covered());
 }
 
+TEST_F(ReadinessTest, DiskThatOpensLateIsFilledBeforeItsNodeIsWarm) {
+  create_database();
+  get_node(1).attach_disk(kLargeDiskBytes);
+  DiskBehavior& behavior = get_node(1).get_disk()->get_behavior();
+  behavior.fails_to_open = true;
+  get_node(1).start();
+  EXPECT_FALSE(wait_until_warm(1, 4s));
+  ASSERT_TRUE(wait_until_warm(1));
+
+  behavior = {.write_latency = 100ms};
+  run_for(2s);
+  EXPECT_FALSE(get_status(1).is_warm);
+  ASSERT_TRUE(wait_until_warm(1));
+  EXPECT_EQ(get_status(1).disk.get_local_coverage_percent(), 100);
+}
+
+TEST_F(ReadinessTest, PrewarmingDoesNotWaitForReleasedPacksWhileAPeerFills) {
+  create_database(2);
+  get_node(1).get_options().memory_cache_bytes = 16 * kMiB;
+  start_follower(1);
+  ASSERT_TRUE(wait_until_warm(1));
+  get_node(2).attach_disk(kLargeDiskBytes);
+  get_node(2).get_disk()->get_behavior().write_latency = 5s;
+  get_node(2).start();
+  run_for(10s);
+
+  get_node(1).crash();
+  DiskBehavior& behavior = get_node(1).get_disk()->get_behavior();
+  behavior.read_latency = 50ms;
+  behavior.queue_depth = 1;
+  get_node(1).start();
+  ASSERT_TRUE(run_until([&] { return get_status(1).prewarm_progress > 0.1; }));
+  commit_write({"TABLE.DROP", "1"});
+  EXPECT_TRUE(wait_until_usable(1, 1min));
+  EXPECT_FALSE(get_status(2).is_warm);
+}
+
 TEST_F(ReadinessTest, PeerThatCannotBeReachedDoesNotCount) {
   create_database();
   start_follower(1);

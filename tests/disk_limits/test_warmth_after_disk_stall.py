@@ -3,15 +3,11 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.capped_disk import mount_capped_disk
 from harness.default_cluster import open_memory_cluster
 from harness.load import MIB, Reader, Writer, create_tables, get_http_status
 from harness.ports import format_address
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.known_issue("a stalled disk counts as unusable", is_long=True)
 
 TABLES = ["shop:images"]
 VALUE_BYTES = 20_000
@@ -19,7 +15,7 @@ ROW_COUNT = 30_000
 STALL_S = 0.5
 
 
-def test_follower_is_warm_only_with_filled_disk(binary: Path, has_trigger: bool) -> None:
+def test_follower_is_warm_only_with_filled_disk(binary: Path) -> None:
     """An empty disk takes 20 s to fill. Its device stalls once for 0.5 s, and then works as before."""
     with mount_capped_disk(1536 * MIB) as disk, open_memory_cluster(binary) as cluster:
         cluster.node_environment = {}  # A history would only keep more bytes in the tmpfs.
@@ -40,8 +36,7 @@ def test_follower_is_warm_only_with_filled_disk(binary: Path, has_trigger: bool)
         readers = [Reader(follower.port, TABLES, ROW_COUNT, 50) for _ in range(4)]
         wait_until(lambda: follower.get_info()["fill_percent"] >= 15, "the fill has begun")
         assert get_http_status(metrics_port, "/readyz?warm=1") == 503
-        if has_trigger:
-            disk.stall(STALL_S)
+        disk.stall(STALL_S)
         time.sleep(3)
         statuses = [get_http_status(metrics_port, path) for path in ["/readyz", "/readyz?warm=1"]]
         info = follower.get_info()

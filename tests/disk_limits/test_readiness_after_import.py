@@ -3,20 +3,16 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.default_cluster import open_memory_cluster
 from harness.load import start_bench
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.known_issue("readiness ignores the packs of a recent import", is_long=True)
 
 FOLLOWER_COUNT = 10
 MIN_COVERAGE_PERCENT = 90
 
 
-def test_follower_is_ready_only_with_filled_disk(binary: Path, has_trigger: bool) -> None:
-    """Followers start 0.1 s apart as soon as an import has committed. The control waits for its checkpoint first."""
+def test_follower_is_ready_only_with_filled_disk(binary: Path) -> None:
+    """Followers start 0.1 s apart as soon as an import has committed."""
     with open_memory_cluster(binary) as cluster:
         cluster.start_store("s3", total_bandwidth="300MB")
         primary = cluster.start_primary(memory_cache="512MiB")
@@ -27,9 +23,6 @@ def test_follower_is_ready_only_with_filled_disk(binary: Path, has_trigger: bool
         )
         start_bench(cluster, primary, load_only=True, merchants=50, data_size="400MiB")
         wait_until(lambda: primary.get_info()["table_count"], "the import has committed")
-        position = primary.get_info()["applied_position"]
-        if not has_trigger:
-            primary.wait_for_checkpoint(position)
         followers = []
         for index in range(FOLLOWER_COUNT):
             options = {

@@ -5,15 +5,11 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.client import Client
 from harness.default_cluster import open_memory_cluster
 from harness.load import MIB, ClosedLoopWriter, create_tables
 from harness.ports import format_address
 from harness.process import Process
-
-pytestmark = pytest.mark.known_issue("each demoted pack keeps the fills slow", is_long=True)
 
 TABLES = [f"shop{index}:images" for index in range(3)]
 VALUE_BYTES = 40_000
@@ -32,7 +28,7 @@ def read_random_rows(port: int, writers: dict[str, ClosedLoopWriter], is_stopped
             client.call_pipelined([["ROW.GET", table, f"{writer.key_prefix}{index:012}"] for index in indexes])
 
 
-def test_disk_cache_recovers_from_short_pause(binary: Path, has_trigger: bool) -> None:
+def test_disk_cache_recovers_from_short_pause(binary: Path) -> None:
     """Clients append 100 MiB a second. A follower whose disk keeps up is paused once, for 3 s. It needs 11 GB."""
     with open_memory_cluster(binary) as cluster:
         cluster.node_environment = {}  # A history would keep 3 GB more.
@@ -60,8 +56,7 @@ def test_disk_cache_recovers_from_short_pause(binary: Path, has_trigger: bool) -
             return samples
 
         coverage_before = sample_coverage(6)
-        if has_trigger:
-            follower.pause()
+        follower.pause()
         time.sleep(3)
         follower.resume()
         coverage_after = sample_coverage(RECOVERY_S)

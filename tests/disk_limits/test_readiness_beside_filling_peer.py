@@ -3,22 +3,18 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.capped_disk import mount_capped_disk
 from harness.default_cluster import open_memory_cluster
 from harness.load import MIB, Writer, create_tables
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.known_issue("readiness waits for a peer's share", is_long=True)
 
 READY_TIMEOUT_S = 35
 # Released packs stay on a disk for four thirds of this time. With the default, prewarming has to take over 40 s.
 SNAPSHOT_TIMEOUT = "2s"
 
 
-def test_restarted_follower_is_ready_while_peer_fills(binary: Path, has_trigger: bool) -> None:
-    """A follower restarts with its full disk, and a table is dropped. In the trigger, a peer is filling its disk."""
+def test_restarted_follower_is_ready_while_peer_fills(binary: Path) -> None:
+    """A follower restarts with its full disk, and a table is dropped, while a peer fills its disk."""
     with (
         mount_capped_disk(1024 * MIB) as disk,
         mount_capped_disk(1024 * MIB) as peer_disk,
@@ -39,11 +35,8 @@ def test_restarted_follower_is_ready_while_peer_fills(binary: Path, has_trigger:
         )
         follower.wait_for_info(warm=1, disk_cache_coverage_percent=100)
         disk.set_limits(30 * MIB)
-        if has_trigger:
-            peer_disk.set_limits(4 * MIB)  # It stands for the hours that a large database takes.
-            peer = cluster.start_follower(
-                memory_cache="128MiB", cache_dir=peer_disk.directory / "cache", disk_cache="900MiB"
-            )
+        peer_disk.set_limits(4 * MIB)  # It stands for the hours that a large database takes.
+        cluster.start_follower(memory_cache="128MiB", cache_dir=peer_disk.directory / "cache", disk_cache="900MiB")
         time.sleep(3)
 
         follower.restart()
@@ -54,11 +47,6 @@ def test_restarted_follower_is_ready_while_peer_fills(binary: Path, has_trigger:
         while not (info := follower.get_info())["ready"] and time.monotonic() < deadline:
             time.sleep(0.5)
         print(f"ready {info['ready']} after {info['uptime_ms']} ms, with {info['cache_bytes'] // MIB} MiB in memory")
-        if has_trigger and not info["ready"]:
-            peer.kill()
-            start_time = time.monotonic()
-            follower.wait_for_info(ready=1)
-            print(f"ready {time.monotonic() - start_time:.1f} s after the peer was killed")
         assert info["ready"], (
             f"expected the follower to be ready within {READY_TIMEOUT_S} s of its restart, but it had warm_percent "
             f"{info['warm_percent']}, with disk_cache_coverage_percent {info['disk_cache_coverage_percent']}"

@@ -4,13 +4,9 @@ import statistics
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.capped_disk import mount_capped_disk
 from harness.default_cluster import open_memory_cluster
 from harness.load import MIB, finish_bench, start_bench
-
-pytestmark = pytest.mark.known_issue("a peer's fill is not paced by the source's device", is_long=True)
 
 # Half the baseline of an Amazon EBS gp3 volume, for a margin over a busy machine's noise. With all
 # of it the p99 is 10 ms.
@@ -22,8 +18,8 @@ JOIN_TIME_S = 4
 DURATION_S = 16
 
 
-def test_joining_follower_does_not_delay_other_follower(binary: Path, has_trigger: bool) -> None:
-    """A follower with an empty disk joins. In the control it is in another zone, and so fills from the store."""
+def test_joining_follower_does_not_delay_other_follower(binary: Path) -> None:
+    """A follower with an empty disk joins."""
     with mount_capped_disk(2560 * MIB) as disk, open_memory_cluster(binary) as cluster:
         cluster.start_store("page-server", bandwidth="50MB")
         primary = cluster.start_primary(memory_cache="512MiB")
@@ -40,8 +36,7 @@ def test_joining_follower_does_not_delay_other_follower(binary: Path, has_trigge
         load |= {"skip_load": True, "skip_verification": True, "duration": f"{DURATION_S}s"}
         bench = start_bench(cluster, primary, followers=source.address, **data, **mix, **load)
         time.sleep(2 + JOIN_TIME_S)
-        zone = {} if has_trigger else {"zone": "other"}
-        cluster.start_follower(cache_dir=cluster.directory / "cache", **options, **zone)
+        cluster.start_follower(cache_dir=cluster.directory / "cache", **options)
         result = finish_bench(bench)
         latencies_ms = [second["read_p99_ms"] for second in result["series"] if second["second"] >= 0]
         print(f"p99 of each second, in ms: {latencies_ms}; outcomes: {result['reads']['outcomes']}")

@@ -10,8 +10,6 @@ from harness.capped_disk import mount_capped_disk
 from harness.default_cluster import open_memory_cluster
 from harness.load import MIB, Reader, Writer, create_tables
 
-pytestmark = pytest.mark.known_issue("adoption waits for the disk", is_long=True)
-
 TABLES = [f"shop{index}:images" for index in range(8)]
 KEY_COUNT = 500
 WRITE_BYTES_PER_S = 30 * MIB
@@ -20,8 +18,8 @@ LOAD_DURATION_S = 40
 
 
 @pytest.mark.parametrize("limit", ["write_rate_option", "capped_device"])
-def test_follower_with_slow_disk_stays_current(binary: Path, limit: str, has_trigger: bool) -> None:
-    """The database has 80 MB, which fits in the follower's memory. In the control the disk has no limit."""
+def test_follower_with_slow_disk_stays_current(binary: Path, limit: str) -> None:
+    """The database has 80 MB, which fits in the follower's memory."""
     with ExitStack() as resources:
         disk = resources.enter_context(mount_capped_disk(512 * MIB)) if limit == "capped_device" else None
         cluster = resources.enter_context(open_memory_cluster(binary))
@@ -29,9 +27,9 @@ def test_follower_with_slow_disk_stays_current(binary: Path, limit: str, has_tri
         cluster.start_store("s3")
         primary = cluster.start_primary(memory_cache="512MiB")
         options = {"cache_dir": (disk or cluster).directory / "cache", "disk_cache": "256MiB"}
-        if has_trigger and disk:
+        if disk:
             disk.set_limits(DISK_BYTES_PER_S)
-        elif has_trigger:
+        else:
             options["disk_cache_write_rate"] = str(DISK_BYTES_PER_S)
         follower = cluster.start_follower(memory_cache="512MiB", **options)
         create_tables(primary, TABLES)
@@ -53,11 +51,11 @@ def test_follower_with_slow_disk_stays_current(binary: Path, limit: str, has_tri
         )
 
 
-def test_write_rate_of_disk_cache_does_not_limit_writes(binary: Path, has_trigger: bool) -> None:
+def test_write_rate_of_disk_cache_does_not_limit_writes(binary: Path) -> None:
     with open_memory_cluster(binary) as cluster:
         cluster.node_environment = {}
         cluster.start_store("s3")
-        options = {"disk_cache_write_rate": DISK_BYTES_PER_S} if has_trigger else {}
+        options = {"disk_cache_write_rate": DISK_BYTES_PER_S}
         primary = cluster.start_primary(
             memory_cache="512MiB", cache_dir=cluster.directory / "cache", disk_cache="256MiB", **options
         )

@@ -5,17 +5,13 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import pytest
-
 from harness.default_cluster import open_memory_cluster, open_memory_directory
 from harness.load import MIB, Writer, create_tables
-
-pytestmark = pytest.mark.known_issue("the cache does not reuse its file on a full file system", is_long=True)
 
 TABLES = [f"shop{index}:orders" for index in range(200)]
 
 
-def test_disk_cache_uses_its_file_on_full_file_system(binary: Path, has_trigger: bool) -> None:
+def test_disk_cache_uses_its_file_on_full_file_system(binary: Path) -> None:
     """Another program fills the file system. The cache's file has 32 MiB, and the database stays under 1 MiB."""
     with ExitStack() as resources:
         directory = resources.enter_context(open_memory_directory())
@@ -29,10 +25,9 @@ def test_disk_cache_uses_its_file_on_full_file_system(binary: Path, has_trigger:
         create_tables(primary, TABLES)
         writer = Writer(primary.port, TABLES, 500, 20_000, 4)
         time.sleep(3)
-        if has_trigger:
-            with suppress(OSError), (directory / "other").open("wb", buffering=0) as other_file:
-                for _ in range(64 * MIB // 4096):
-                    other_file.write(b"1" * 4096)
+        with suppress(OSError), (directory / "other").open("wb", buffering=0) as other_file:
+            for _ in range(64 * MIB // 4096):
+                other_file.write(b"1" * 4096)
         time.sleep(25)
         info = follower.get_info()
         writer.stop()
