@@ -69,7 +69,21 @@ Each node still derives its overlay limit from its own memory. The primary's lim
 
 The overlay never filled in the last two runs, so the gain is the priority's alone.
 
+The same, with busy loops that take half of both CPUs during the overload. The other threads then need most of the rest, so every build falls behind. The last run also had 13 to 19% steal time, and the others none.
+
+| | f8f26183 | Nice 0 and the earlier checkpoints | And warming ends |
+| --- | --- | --- | --- |
+| Served in the overload, reads/s of 42,000 | 3,500 | 3,600 | 1,500 |
+| Most checkpoints behind; restarts | 10; 1 | 6; 0 | 3; 0 |
+| 17 s afterwards: staleness, ms | 4,256 | 4,308 | 2 |
+| Then served, reads/s of 19,600 | 12,400 | 6,700 | 18,500 |
+
+So keeping the rows is worse than the restart, unless warming ends too. Only the last build leaves the bad state, and it still refused reads after 18 s.
+
 ## What stands in the way
 
 **The p99 at 70% is above 5 ms, also before the overload.** A saturated reader needs 38 µs per read, and one at 70% of that rate 52, because it batches less. The other threads take 0.8 cores at any read rate. So 70% of the closed loop's rate keeps
 3.4 of 4 CPUs busy, and the readers wait for a CPU for 0.6 s per second. Only cheaper reads, adoptions and proofs change that.
+
+**A follower that loses half of its CPU time under the peak's writes does not recover within 10 s.** Its reads exceed what is left about tenfold, and many time out instead of being refused; see [the limits of the detection](read-overload.md#bursts-of-over-64-kib),
+though that cause was not traced here. Slowing the writes would help such a node, at the cost of all others.

@@ -278,7 +278,7 @@ def describe_period(system: System, intervals: list[Metrics], samples: dict[int,
 def describe_recovery(intervals: list[Metrics]) -> Metrics:
     """Returns the seconds until each condition has ended. A time that equals the phase's length means that it lasts."""
 
-    def find_last_second(is_affected: Callable[[Metrics], bool]) -> int:
+    def find_last_second(is_affected: Callable[[Metrics], object]) -> int:
         return max((index + 1 for index, interval in enumerate(intervals) if is_affected(interval["reads"])), default=0)
 
     disk_percents = [info.get("disk_cache_coverage_percent", 0) for info in get_follower_infos(intervals)]

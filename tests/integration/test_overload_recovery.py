@@ -5,6 +5,8 @@ import random
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 from threading import Event, Semaphore
 
 from harness.client import get_error_code
@@ -95,3 +97,14 @@ def test_overloaded_follower_adopts_each_checkpoint_and_recovers(cluster):
     assert [client.read(*COSTLY_READ).result for client in clients * 5] == [ROW_COUNT] * (5 * CLIENT_COUNT)
     follower.wait_for_info(adoption_backlog=0, disk_cache_coverage_percent=100)
     assert follower.get_info()["checkpoint_restarts_total"] == 1
+
+
+def test_adoption_has_the_priority_of_the_readers(cluster):
+    position = cluster.start_primary().connect().write("TABLE.CREATE", "orders")
+    follower = cluster.start_follower(threads=1)
+    follower.wait_for_checkpoint(position)
+    nice_values = {}
+    for task in Path(f"/proc/{follower.popen.pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            nice_values[(task / "comm").read_text().strip()] = os.getpriority(os.PRIO_PROCESS, int(task.name))
+    assert nice_values["adoption"] == nice_values["reader-0"]
