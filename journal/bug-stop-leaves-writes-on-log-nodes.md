@@ -21,5 +21,13 @@ Waiting without a limit was rejected: a supervisor's SIGKILL leaves no message, 
 The test is `test_stopped_candidate_whose_claim_is_not_stored_reports_the_unstored_writes`.
 Its cost, which another tester saw once: a follower whose `PROMOTE` cannot write the root takes 22 s to stop, and exits with 1 although the primary still runs.
 
-**Open.** A further tester stopped a restarted primary, and a follower whose GETs failed too, before their claims. Both exit with 0. No fix was tried.
-The test is `tests/known_issues/test_stop_before_claim_hides_unstored_writes.py`.
+**Before the claim.** A further tester stopped a restarted primary, and a follower whose GETs failed too, before their claims. Both exited with 0, since the status depended on the state `kClaiming`.
+Adding the other states of an attempt would miss the pauses between attempts, so the rule is now the reverse. While a generation is open, a promotable node exits with 0 only if it has reached the primary of the
+newest term, and has no evidence of its exit or silence (`RoleMachine::has_live_primary()`). That replaces the rule for an unstored claim, and its cost above.
+
+A primary that has never read the root cannot know whether log nodes are in use, and exits with 1 after its first error. `test_node_without_a_store_stops_on_sigterm` expected 0, which is the status
+that lets an operator discard the log nodes. It now expects 1 from a primary and 0 from a follower.
+
+The cost: after a primary's crash, a promotable node that is stopped before its claim waits 20 s for another successor, even if the store is healthy.
+A follower that is stopped within `--failover-timeout` of a primary's power loss has no evidence yet, and exits with 0, as one without `--promotable` always does.
+The tests are `test_node_that_is_stopped_before_its_claim_reports_the_unstored_writes` and `test_follower_of_a_running_primary_exits_with_0`.

@@ -89,3 +89,26 @@ def test_stopped_candidate_whose_claim_is_not_stored_reports_the_unstored_writes
     wait_until(lambda: "taking over from term 1" in follower.read_log(), "the follower is taking over")
     assert follower.stop() == 1
     assert "may be only on the log nodes" in follower.read_log()
+
+
+@pytest.mark.parametrize("command", ["follower", "primary"])
+def test_node_that_is_stopped_before_its_claim_reports_the_unstored_writes(cluster, command):
+    """Without the log nodes, no attempt reaches its claim."""
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary()
+    write_unstored_rows(cluster, primary)
+    for process in [primary, *cluster.log_nodes]:
+        process.kill()
+    node = cluster.spawn_node(command, **({"promotable": True} if command == "follower" else {}))
+    wait_until(lambda: "no replication stream" in node.read_log(), "the node has read the root")
+    send_sigterm(node)
+    assert node.stop() == 1
+    assert "may be only on the log nodes" in node.read_log()
+
+
+def test_follower_of_a_running_primary_exits_with_0(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    write_unstored_rows(cluster, primary)
+    assert follower.stop() == 0

@@ -102,10 +102,13 @@ def test_unreachable_store_is_reported_and_retried(cluster, command):
     assert client.read_latest("TABLE.LIST") == []
 
 
-def test_node_without_a_store_stops_on_sigterm(cluster):
-    node = cluster.spawn_node("primary")
+@pytest.mark.parametrize(("command", "expected_status"), [("primary", 1), ("follower", 0)])
+def test_node_without_a_store_stops_on_sigterm(cluster, command, expected_status):
+    """Status 0 of a primary would claim that no log node has unstored writes."""
+    node = cluster.spawn_node(command)
     node.wait_for_info(state="recovering")
-    assert node.stop() == 0
+    assert node.stop() == expected_status
+    assert ("stopped before it had read the root" in node.read_log()) == (command == "primary")
 
 
 def test_follower_waits_for_the_primary_to_initialize_the_prefix(cluster):

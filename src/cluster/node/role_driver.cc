@@ -74,6 +74,8 @@ Task<> RoleDriver::run() {
       event = RoleEvent::kTick;
     }
 
+    has_live_primary_ = components_.primary || machine_.has_live_primary() ||
+                        (has_live_primary_ && is_draining_ && machine_.get_state() != kClaiming);
     if (components_.follower && machine_.should_request_suspension())
       components_.follower->get_subscriber().request_switchover();
     if (machine_.should_report_partition())
@@ -359,7 +361,6 @@ void RoleDriver::answer_promotions(Status status) {
 
 Task<Status> RoleDriver::drain() {
   is_draining_ = true;
-  if (machine_.get_state() == kClaiming) is_drained_during_claim_ = true;
   const bool was_primary = components_.primary != nullptr;
   while (was_primary && ((components_.primary && machine_.get_state() != kStopped) || write_gate_.has_held_writes())) {
     co_await sleep_for(kSwitchoverTickInterval);
@@ -371,9 +372,10 @@ Task<Status> RoleDriver::drain() {
 
 bool RoleDriver::is_log_upload_pending() const {
   if (components_.primary) return machine_.get_state() != kStopped || !log_move_ || !log_move_->is_ready();
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (!root && !replica_.errors.get_recent_error(get_current_time()).empty()) return false;
   if (machine_.get_state() != kClaiming) return !check_log_is_stored();
   // The claim may have deposed the only other node that would store the log.
-  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   return root->generation.is_open() || !root->log_nodes.addresses.empty();
 }
 
@@ -397,11 +399,16 @@ Task<> RoleDriver::wait_for_stored_log() {
 // A generation is replaced only once the store has all its batches.
 Status RoleDriver::check_log_is_stored() const {
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (!root && options_.role == StartupRole::kPrimary) {
+    return make_error(ErrorCode::kUnavailable,
+                      "stopped before it had read the root: if the database has log nodes, the last writes may be only "
+                      "there; keep their disks, and start a primary to store them");
+  }
   if (!root || !root->has_open_generation(replica_.store.get_location())) return {};
   const bool has_claimed = root->term == last_claimed_term_ && root->primary_address == options_.advertise_address;
-  // The store has not accepted the claim, so the primary that this node found missing has no successor.
-  const bool has_unstored_claim = is_drained_during_claim_ && root->term < last_claimed_term_;
-  if (!has_claimed && !has_unstored_claim && root->generation.term != last_led_term_) return {};
+  // Without the drain, this node would take over and store the log.
+  const bool is_successor = options_.is_promotable() && !has_live_primary_;
+  if (!has_claimed && !is_successor && root->generation.term != last_led_term_) return {};
   return make_error(ErrorCode::kUnavailable,
                     "stopped before the store had the whole log: the writes after position {} may be only on the log "
                     "nodes {}; keep their disks, and start a primary to store them",

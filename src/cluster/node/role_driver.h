@@ -74,7 +74,8 @@ class RoleDriver {
   std::atomic<TimePoint> client_contact_time_ = kDistantPast;
   TimePoint write_time_ = kDistantPast;      // Of the last write of a client.
   std::atomic<Term> last_claimed_term_ = 0;  // The claim may have failed.
-  std::atomic<bool> is_drained_during_claim_ = false;
+  // During a drain, a later exit of the primary resets it only if this node's claim may have caused that.
+  std::atomic<bool> has_live_primary_ = false;
   std::atomic<Term> last_led_term_ = 0;
   bool is_draining_ = false;
   std::optional<Future<bool>> log_move_;         // It starts in RoleState::kStopped.

@@ -140,6 +140,11 @@ TimePoint RoleMachine::get_silence_deadline() const {
   return activity_time + get_silence_timeout();
 }
 
+bool RoleMachine::has_live_primary() const {
+  return observed_.contact_time != kDistantPast && (!observed_.exit_time || observed_.is_exit_refuted) &&
+         observed_.now < get_silence_deadline();
+}
+
 TakeoverReason RoleMachine::find_takeover_reason() const {
   if (observed_.is_draining) return kNone;
   if (observed_.is_promotion_requested) return kPromotion;

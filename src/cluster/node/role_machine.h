@@ -110,6 +110,8 @@ class RoleMachine {
   [[nodiscard]] TakeoverReason get_takeover_reason() const { return reason_; }
   // True if this node has lost a term to another one, and has not reached a primary since.
   [[nodiscard]] bool has_lost_term() const { return lost_term_count_ > 0; }
+  // True if this node has reached the primary of the newest term, and has no evidence of its exit or silence.
+  [[nodiscard]] bool has_live_primary() const;
   [[nodiscard]] bool is_takeover_planned() const;
   [[nodiscard]] bool should_request_suspension() const;
   // True if only the log shows that the primary runs.

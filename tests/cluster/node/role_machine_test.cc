@@ -70,6 +70,19 @@ TEST_F(RoleMachineTest, RefusedConnectionNeedsNoTimeout) {
   EXPECT_EQ(machine_.get_takeover_reason(), kExit);
 }
 
+TEST_F(RoleMachineTest, PrimaryIsLiveUntilItsExitOrSilence) {
+  EXPECT_TRUE(machine_.has_live_primary());
+  observation_.exit_time = observation_.now;
+  send_event(kTick);
+  EXPECT_FALSE(machine_.has_live_primary());
+  observation_.exit_time.reset();
+  receives_heartbeats_ = false;
+  run_for(kTimeout / 2);
+  EXPECT_TRUE(machine_.has_live_primary());
+  run_for(kTimeout);
+  EXPECT_FALSE(machine_.has_live_primary());
+}
+
 TEST_F(RoleMachineTest, LongTimeoutAlsoDelaysTakeoverAfterRefusedConnection) {
   machine_ = RoleMachine(10s, /*starts_as_primary=*/false);
   send_event(kStepFailed);
