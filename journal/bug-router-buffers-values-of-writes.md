@@ -16,4 +16,6 @@ Treating all writes as reads was rejected, since a small write would then wait b
 - The router takes one reply whole, and no other until its client has received it. With 16 MiB at 1 MB/s, the primary saw a stall and evicted the stream. The router now reports its client's progress in the frame `kProgress`, which 0.5.0 ignores.
   Opening the window in step with the client was rejected, since the router's buffer would then never shrink.
 
+**Closed receivers.** That cost lost values, and is [fixed](bug-router-closes-receivers-of-values.md).
+
 **Tests.** `test_values_in_the_replies_to_writes_wait_for_a_slow_client` in tests/integration/test_router_limits.py, and tests/faults/test_router_slow_receivers.py.

@@ -402,7 +402,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
     "router-database-id": [Edit(TRUST, "report.database_id != database_id_", "report.database_id.empty()")],
     "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
-    "router-total-buffer": [Edit(SESSION, "(has_writes || buffers.can_grow(*this)) && ", "")],
+    "router-total-buffer": [Edit(SESSION, "(buffers.can_grow(*this) && unsent", "(unsent")],
     "router-oldest-reply": [Edit(SESSION, "is_next ? admits_next_reply :", "is_next ? admits_later_replies :")],
     "router-budget": [Edit(RETRIES, "!budget.has_tokens(static_cast<double>(read_count))", "read_count == 0")],
 }

@@ -1,5 +1,6 @@
 """Writes that return values, from routed clients whose replies wait on the primary."""
 
+import random
 import signal
 import time
 from collections import Counter
@@ -86,3 +87,30 @@ def test_writes_with_values_succeed_above_the_buffer_limit(cluster):
     with ThreadPoolExecutor(client_count) as executor:
         counts = Counter(code for codes in executor.map(run_pipeline, range(client_count)) for code in codes)
     assert counts == {None: client_count * len(commands)}
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_every_deleted_value_reaches_its_steady_receiver(cluster, is_transaction):
+    """The values are six times the router's limit. Each client receives at ten times the rate that avoids eviction."""
+    chunk_bytes, keys = 128 << 10, range(16)
+    values = [random.Random(key).randbytes(6 * MIB) for key in keys]
+    writer = cluster.start_primary(memory_cache="1GiB").connect()
+    assert {writer.call("SET", key, values[key]) for key in keys} == {"OK"}
+    router = start_router(cluster, client_buffer_limit="16MiB")
+
+    def receive_value(key):
+        commands, expected = [["GETDEL", key]], b"$%d\r\n%b\r\n" % (len(values[key]), values[key])
+        if is_transaction:
+            commands, expected = [["MULTI"], *commands, ["EXEC"]], b"+OK\r\n+QUEUED\r\n*1\r\n" + expected
+        expected += b"+PONG\r\n"
+        with Client(router.port) as client:
+            client.socket.sendall(b"".join(map(encode_command, [*commands, ["PING"]])))
+            for offset in range(0, len(expected), chunk_bytes):
+                chunk = expected[offset : offset + chunk_bytes]
+                if client.stream.read(len(chunk)) != chunk:
+                    return False
+                time.sleep(0.06)
+        return True
+
+    with ThreadPoolExecutor(len(keys)) as executor:
+        assert list(executor.map(receive_value, keys)) == [True] * len(keys)

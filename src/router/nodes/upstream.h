@@ -74,6 +74,8 @@ class Upstream {
     return receive_time_ - std::max(attempt.send_time + node_.round_trip_time, wait_end_time_);
   }
   [[nodiscard]] size_t get_buffered_bytes() const { return output_.size() + incomplete_reply_.size(); }
+  // What has arrived of the reply to the first attempt.
+  [[nodiscard]] std::string_view get_incomplete_reply() const { return incomplete_reply_; }
   // The number of bytes of all attempts so far. The node cannot have received those after get_transmitted_offset().
   [[nodiscard]] uint64_t get_output_offset() const { return sent_bytes_ + output_.size() - output_offset_; }
   [[nodiscard]] uint64_t get_transmitted_offset() const { return std::min(sent_bytes_, max_received_bytes_); }
@@ -84,6 +86,8 @@ class Upstream {
   void flush_output();
   // While `is_receiving` is false, at most the remaining window arrives.
   void set_receiving(bool is_receiving);
+  // Removes the bytes of the incomplete reply after the first `byte_count`. The owner's receive_reply() omits them.
+  void truncate_incomplete_reply(size_t byte_count) { incomplete_reply_.substr(0, byte_count).swap(incomplete_reply_); }
   // The owner's client has received `byte_count` bytes, so the node does not count a closed window as a stall.
   void report_progress(size_t byte_count);
   // The node then limits wrong passwords by the host of the client, and not by that of the router.

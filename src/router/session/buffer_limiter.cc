@@ -1,5 +1,7 @@
 #include "router/session/buffer_limiter.h"
 
+#include <algorithm>
+
 namespace fstore::router {
 namespace {
 
@@ -48,23 +50,33 @@ void BufferLimiter::reclaim_memory(TimePoint now) {
       set_byte_count(client, client.byte_count_, true, now);  // A long WAIT must not keep the turn.
     }
   }
-  // Many clients can each be a little above the size at which they stop growing. One request can exceed that bound
-  // alone, and may have passed on its turn while it waits for a node.
-  while (byte_count_ > 2 * limit_bytes_) {
-    size_t largest_bytes = 0;
-    for (const Client& client : large_clients_) largest_bytes = std::max(largest_bytes, client.byte_count_);
-    if (byte_count_ - largest_bytes <= 2 * limit_bytes_) return;
-    find_largest_client()->evict_client();
-  }
+  while (Client* client = find_excess_client(now)) client->evict_client();
 }
 
-// Of those that do not have the turn. Small ones are not compared.
-BufferLimiter::Client* BufferLimiter::find_largest_client() {
-  Client* largest = small_clients_.empty() ? nullptr : &small_clients_.front();
+// Many clients can each be a little above the size at which they stop growing. One request can exceed that bound alone,
+// and may have passed on its turn while it waits for a node.
+//
+// The result is the largest client that does not have the turn, or else the oldest small one.
+BufferLimiter::Client* BufferLimiter::find_excess_client(TimePoint now) {
+  if (byte_count_ <= 2 * limit_bytes_) return nullptr;
+  const auto is_exempt = [&](const Client& client) {
+    return client.has_written_values() && now - client.progress_time_ < kStallTimeout;
+  };
+  Client* excess = nullptr;
+  size_t largest_bytes = 0;
+  size_t exempt_bytes = 0;
   for (Client& client : large_clients_) {
-    if (!can_grow(client) && (largest == nullptr || client.byte_count_ > largest->byte_count_)) largest = &client;
+    if (is_exempt(client)) {
+      exempt_bytes += client.byte_count_;
+      continue;
+    }
+    largest_bytes = std::max(largest_bytes, client.byte_count_);
+    if (!can_grow(client) && (excess == nullptr || client.byte_count_ > excess->byte_count_)) excess = &client;
   }
-  return largest;
+  if (byte_count_ - exempt_bytes - largest_bytes <= 2 * limit_bytes_) return nullptr;
+  if (excess != nullptr) return excess;
+  const auto small = std::ranges::find_if_not(small_clients_, is_exempt);
+  return small != small_clients_.end() ? &*small : nullptr;
 }
 
 }  // namespace fstore::router

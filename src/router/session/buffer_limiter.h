@@ -19,6 +19,8 @@ class BufferLimiter {
     virtual void schedule_advance() = 0;
     // True if its bytes are released only once the peer sends or receives more.
     [[nodiscard]] virtual bool is_waiting_for_client() const = 0;
+    // True if a write's values are on their way to the peer. Unlike those of a read, it may never get them again.
+    [[nodiscard]] virtual bool has_written_values() const = 0;
     // Closes the connection, which sets its bytes to 0.
     virtual void evict_client() = 0;
 
@@ -50,7 +52,8 @@ class BufferLimiter {
   using ClientList = IntrusiveList<Client, &Client::limiter_hook>;
   static constexpr size_t kMaxSmallBytes = 64 * kKiB;
 
-  [[nodiscard]] Client* find_largest_client();
+  // Returns null unless the clients that can be evicted hold over twice the limit.
+  [[nodiscard]] Client* find_excess_client(TimePoint now);
 
   size_t limit_bytes_;
   size_t byte_count_ = 0;

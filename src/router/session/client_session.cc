@@ -184,6 +184,7 @@ void ClientSession::update_flow_control() {
   const bool has_finished_request = unsent_bytes_ == 0 &&
                                     std::exchange(accounted_sequence_, first_sequence) != first_sequence &&
                                     !dispatcher_.is_in_transaction();
+  has_written_values_ = dispatcher_.expects_written_values() || (has_written_values_ && unsent_bytes_ > 0);
   BufferLimiter& buffers = context.buffers;
   buffers.set_byte_count(*this,
                          input_.get_capacity_bytes() + dispatcher_.get_memory_bytes() + pipeline_bytes + unsent_bytes_,
@@ -192,10 +193,11 @@ void ClientSession::update_flow_control() {
   // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
   // That of a write without values is smaller than the request that it releases, so it never waits. One with values
   // waits only for its client: on the primary, it holds memory that the writes of the session with the turn may need.
+  // Above the limit, it passes through the router one window at a time.
   const bool has_writes = dispatcher_.has_writes();
   const bool has_small_replies = has_writes && !dispatcher_.expects_written_values();
-  const bool admits_next_reply =
-      has_small_replies || ((has_writes || buffers.can_grow(*this)) && unsent_bytes_ < kMaxUnsentBytes);
+  const bool admits_next_reply = has_small_replies || (has_writes && unsent_bytes_ == 0) ||
+                                 (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
   if (!admits_next_reply) dispatcher_.cancel_hedges();
   const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {

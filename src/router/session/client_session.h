@@ -43,6 +43,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   void wait_for_node() override { owner_.wait_for_node(*this); }
   [[nodiscard]] bool has_output_backlog() const override;
   [[nodiscard]] bool is_waiting_for_client() const override;
+  [[nodiscard]] bool has_written_values() const override { return has_written_values_; }
   void evict_client() override;
   void close() override;
 
@@ -71,6 +72,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   bool is_input_incomplete_ = true;    // The input has no complete request.
   bool is_next_request_held_ = false;  // It waits until the pipeline is empty.
   bool needs_turn_ = false;            // The next request starts only if BufferLimiter::can_grow().
+  bool has_written_values_ = false;
   bool is_input_closed_ = false;
   bool has_peer_closed_ = false;
   bool is_lingering_ = false;

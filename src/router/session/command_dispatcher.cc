@@ -289,6 +289,7 @@ void CommandDispatcher::advance_requests() {
   reads_.forward_unsent_requests();
   while (!pipeline_.is_empty() && try_deliver_reply(*pipeline_.get_requests().front())) {
   }
+  writes_.forward_incomplete_reply();
   reads_.release_upstreams();
   if (!held_rejection_ || !pipeline_.is_empty()) return;
   if (try_start_request(*held_rejection_)) held_rejection_.reset();

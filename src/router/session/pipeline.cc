@@ -38,8 +38,14 @@ void Pipeline::remove_first_request() {
 }
 
 void Pipeline::append_output(std::string_view bytes) {
+  if (is_output_truncated_) return;
   if (output_.empty()) output_.swap(spare_output_);
   output_ += bytes;
+}
+
+void Pipeline::truncate_output() {
+  is_output_truncated_ = true;
+  while (!is_empty()) remove_first_request();
 }
 
 size_t Pipeline::flush_output(Stream& stream) {

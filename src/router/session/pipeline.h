@@ -33,6 +33,9 @@ class Pipeline {
   void remove_first_request();
 
   void append_output(std::string_view bytes);
+  // The output ends inside a reply. Removes all requests, and discards all later output, which would continue that
+  // reply.
+  void truncate_output();
   // Returns the number of bytes.
   size_t flush_output(Stream& stream);
 
@@ -42,6 +45,7 @@ class Pipeline {
   uint64_t first_sequence_ = 0;
   size_t request_bytes_ = 0;
   std::string output_;
+  bool is_output_truncated_ = false;
 };
 
 }  // namespace fstore::router

@@ -52,8 +52,9 @@ struct RoutedRequest {
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
   size_t memory_bytes = 0;
   TenantSet tenants;
-  std::optional<uint8_t> call_database;     // Present if it has a string command; see string_calls.h.
-  uint64_t end_offset = 0;                  // Of a sent write, in the output of its upstream.
+  std::optional<uint8_t> call_database;  // Present if it has a string command; see string_calls.h.
+  uint64_t end_offset = 0;               // Of a sent write, in the output of its upstream.
+  size_t forwarded_bytes = 0;  // The start of a write's `reply` that the client has got before the end arrived.
   TimePoint outage_deadline = kNoDeadline;  // Of a write that has found no primary that accepts it.
 
   // Of a request that any node can answer:

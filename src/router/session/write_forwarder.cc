@@ -14,6 +14,9 @@ constexpr Duration kSwitchoverExtension = 6500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
 constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
+// It exceeds the position and the table name that precede the values.
+constexpr size_t kMinForwardedResultBytes = 16 * kKiB;
+constexpr std::string_view kQueuedReply = "+QUEUED\r\n";
 // Twice the interval at which a busy primary commits.
 constexpr Duration kSuspiciousSilence = 25ms;
 
@@ -22,6 +25,14 @@ bool is_role_refusal(std::string_view reply) {
 }
 
 bool is_large_write(const RoutedRequest& request) { return request.bytes.size() > kMaxSmallWriteBytes; }
+
+// Returns the replies to the queued commands that the client lacks, and the reply to the last command.
+std::pair<std::string_view, std::string_view> split_reply(const Attempt& attempt, const RoutedRequest& request,
+                                                          std::string_view reply) {
+  reply = skip_lines(reply, attempt.reply_count - request.reply_count);  // That to CLIENT TERM.
+  const std::string_view result = skip_lines(reply, request.reply_count - 1);
+  return {{skip_lines(reply, request.acknowledged_count).begin(), result.begin()}, result};
+}
 
 }  // namespace
 
@@ -108,16 +119,13 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   if (!needs_reply(attempt)) return;
   RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
   --sent_count_;
-  reply = skip_lines(reply, attempt.reply_count - request.reply_count);  // That to CLIENT TERM.
-  const std::string_view result = skip_lines(reply, request.reply_count - 1);
-  reply = skip_lines(reply, request.acknowledged_count);
+  const auto [queued_replies, result] = split_reply(attempt, request, reply);
   if (request.call_database) {
-    const std::string_view queued_replies = reply.substr(0, reply.size() - result.size());
     session_.pipeline.hold_reply(
         request, std::string(queued_replies)
                      .append(unwrap_call_reply(result, context_.options.routing.tenant_rule, request.tenants)));
   } else {
-    session_.pipeline.hold_reply(request, reply);
+    session_.pipeline.hold_reply(request, {queued_replies.begin(), result.end()});
   }
   request.position = find_position(result);
   Backend& node = upstream.get_node();
@@ -141,6 +149,33 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   } else if (request.position || is_error(result, "INDETERMINATE")) {
     resolve_refusals(RequestState::kAnswered);
   }
+}
+
+void WriteForwarder::forward_incomplete_reply() {
+  if (upstream_ == nullptr || upstream_->get_attempts().empty()) return;
+  const Attempt& attempt = upstream_->get_attempts().front();
+  Pipeline& pipeline = session_.pipeline;
+  if (attempt.sequence != pipeline.get_first_sequence() || !needs_reply(attempt)) return;
+  RoutedRequest& request = *pipeline.get_requests().front();
+  const std::string_view reply = upstream_->get_incomplete_reply();
+  if (request.forwarded_bytes == 0) {
+    if (!context_.buffers.is_exceeded() || !request.call_database ||
+        reply.size() < kMinForwardedResultBytes + attempt.reply_count * kQueuedReply.size()) {
+      return;
+    }
+    const auto [queued_replies, result] = split_reply(attempt, request, reply);
+    if (result.size() < kMinForwardedResultBytes || is_error(result)) return;
+    record_rare_branch("router forwarded a reply in parts");
+    // The header includes the first byte of the values, so that their later bytes cannot pass for an error.
+    const std::string_view values = unwrap_call_reply(result, context_.options.routing.tenant_rule, request.tenants);
+    pipeline.append_output(queued_replies);
+    pipeline.append_output(values.substr(0, 1));
+    request.forwarded_bytes = queued_replies.size() + 1;
+    header_bytes_ = reply.size() - values.size() + 1;
+  }
+  if (reply.size() == header_bytes_) return;
+  pipeline.append_output(reply.substr(header_bytes_));
+  upstream_->truncate_incomplete_reply(header_bytes_);
 }
 
 // The time for which the node has held the write is part of the outage. That of a large write may be its transfer.
@@ -197,6 +232,14 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
 }
 
 void WriteForwarder::resolve_attempts(Upstream& upstream, Failure failure) {
+  if (Pipeline& pipeline = session_.pipeline; !pipeline.is_empty() && sent_count_ > 0) {
+    const RoutedRequest& first = *pipeline.get_requests().front();
+    if (first.state == RequestState::kSent && first.forwarded_bytes > 0) {
+      pipeline.truncate_output();
+      is_order_lost_ = true;
+      refused_count_ = 0;
+    }
+  }
   // After a timeout the stream stays open: if its replies do arrive, later writes can no longer overtake.
   const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
   if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
@@ -236,7 +279,7 @@ void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) 
   if (is_error(error, "UNAVAILABLE")) context_.counters.unavailable_writes.increment();
   if (is_error(error, "INDETERMINATE")) context_.counters.indeterminate_writes.increment();
   // As on a node, each command gets NOAUTH. The first line of the reply ends the session's login.
-  const std::string_view queued_reply = error == kNoAuthReply ? kNoAuthReply : "+QUEUED\r\n";
+  const std::string_view queued_reply = error == kNoAuthReply ? kNoAuthReply : kQueuedReply;
   std::string reply;
   for (size_t count = request.acknowledged_count + 1; count < request.reply_count; ++count) reply += queued_reply;
   session_.pipeline.hold_reply(request, reply.append(error));
@@ -247,7 +290,7 @@ void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
   session_.position.record_reply(position, request.primary_epoch);
   context_.delivered_positions.record_position(request.tenants, position);
   session_.command_end_time = context_.get_time();
-  session_.pipeline.append_output(request.reply);
+  session_.pipeline.append_output(std::string_view(request.reply).substr(request.forwarded_bytes));
   context_.counters.write_durations.record_duration(context_.get_time() - request.arrival_time);
   session_.pipeline.remove_first_request();
 }

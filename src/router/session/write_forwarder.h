@@ -17,10 +17,12 @@ class WriteForwarder final : private Upstream::Owner {
   void forward_writes();
   // `request` is the first of the pipeline, and a write with a held reply.
   void deliver_held_reply(RoutedRequest& request);
+  // Above the buffer limit, passes on what has arrived of the next reply, so that it need not wait for memory.
+  void forward_incomplete_reply();
   void close_upstream();
 
   [[nodiscard]] Upstream* get_upstream() const { return upstream_; }
-  // True once no further write can be sent in order. The session closes, as a direct connection would have.
+  // True once no further write can be sent or answered in order. The session closes, as a direct connection would have.
   [[nodiscard]] bool is_order_lost() const { return is_order_lost_; }
 
  private:
@@ -56,6 +58,7 @@ class WriteForwarder final : private Upstream::Owner {
   uint64_t next_sequence_ = 0;             // No earlier write is unsent.
   size_t sent_count_ = 0;
   size_t refused_count_ = 0;
+  size_t header_bytes_ = 0;  // What `upstream_` keeps of a reply that is forwarded in parts, for receive_reply().
   bool is_order_lost_ = false;
 };
 

@@ -14,6 +14,7 @@ class RouterMemoryTest : public RouterTest {
 
   [[nodiscard]] size_t get_buffer_bytes() const { return get_context().buffers.get_byte_count(); }
 
+  const std::string call_header_ = "*3\r\n:11\r\n$7\r\nredis:0\r\n";
   const std::string large_reply_ = make_row_reply(10, std::string(6 * kMiB, 'v'));
 };
 
@@ -59,6 +60,50 @@ TEST_F(RouterMemoryTest, ManyLargeRepliesFinishWithinTheTotalLimit) {
       },
       0s));
   EXPECT_LT(peak_bytes, 2 * options_.buffer_limit_bytes);
+}
+
+TEST_F(RouterMemoryTest, ManyValuesOfWritesReachTheirSlowReceivers) {
+  // Any part of it looks like an error.
+  std::string value;
+  while (value.size() < kMiB) value += "-NOAUTH ";
+  const std::string reply = fmt::format("${}\r\n{}\r\n", value.size(), value);
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 200) {
+    clients.emplace_back(connect_client())->set_reading(false);
+    send_commands("GETDEL k", clients.back().get());
+  }
+  for (const Forwarded& write : take_requests()) write.connection->peer->send_bytes(call_header_ + reply);
+  run_for(2s);
+  EXPECT_LT(get_buffer_bytes(), options_.buffer_limit_bytes + clients.size() * 300 * kKiB);
+  for (const auto& client : clients) client->set_reading(true);
+  run_for(0s);
+  EXPECT_EQ(std::ranges::count(clients, reply, &Peer::input), clients.size());
+  EXPECT_TRUE(std::ranges::all_of(clients, &Peer::is_open));
+}
+
+TEST_F(RouterMemoryTest, StalledReceiversOfWrittenValuesAreEvicted) {
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 200) {
+    clients.emplace_back(connect_client())->set_reading(false);
+    send_commands("GETEX k", clients.back().get());
+  }
+  for (const Forwarded& write : take_requests())
+    write.connection->peer->send_bytes(call_header_ + "$2000000\r\n" + std::string(kMiB, 'v'));
+  run_for(11s);  // The first evictions let the other clients grow.
+  EXPECT_LE(get_buffer_bytes(), options_.buffer_limit_bytes);
+}
+
+TEST_F(RouterMemoryTest, FailureInsideAForwardedReplyEndsTheOutput) {
+  send_commands("GETDEL a\nGETDEL b\nPING");
+  const Forwarded write = take_requests().front();
+  connect_client()->send_bytes("*2\r\n$4\r\nECHO\r\n$60000000\r\n" + std::string(20 * kMiB, 'x'));
+  run_for(0s);
+  const std::string part = "$100010\r\n" + std::string(100'000, 'v');
+  send_reply(write, call_header_ + part);
+  kill_node(*write.node);
+  run_for(2s);
+  EXPECT_EQ(take_replies(), part);
+  EXPECT_FALSE(client_->is_open());
 }
 
 TEST_F(RouterMemoryTest, StalledClientsAreEvictedWhileSmallReadsContinue) {
