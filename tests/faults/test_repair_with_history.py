@@ -63,12 +63,30 @@ def test_repair_names_a_lost_pack_that_the_log_attaches(cluster):
     assert lost_key in diagnosis
 
 
+def test_repair_soon_after_a_full_catalog_continues_from_the_newest_checkpoint(cluster):
+    """Fewer than three checkpoints follow the full catalog of checkpoint 8."""
+    primary = cluster.start_primary(create_history="24h", checkpoint_interval="50ms", retention="1h")
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", 0, "paid"))
+    lost_key = min(cluster.store.list_objects("packs/"))
+    for index in range(7):
+        primary.wait_for_checkpoint(client.write("TABLE.CREATE", f"new{index}"))
+    assert primary.stop() == 0
+    first_backups = list_root_backups(cluster)
+    primary = cluster.start_primary(retention="1h")
+    wait_until(lambda: set(list_root_backups(cluster)) - set(first_backups), "the new term has a backup")
+    assert primary.stop() == 0
+    for key in ["root", lost_key, *first_backups]:
+        cluster.store.delete_object(key)
+    assert "bytes of log in memory" not in run_successfully(cluster, "repair", apply=True)
+
+
 @pytest.mark.parametrize("is_imported", [False, True])
 def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imported):
     """Nodes would hold the log of the whole history in memory, and the copier would suspect a rollback."""
     primary = cluster.start_primary(create_history="24h", checkpoint_interval="50ms", retention="1h")
     client = primary.connect()
-    # At least three checkpoints must follow the full catalog of checkpoint 8. Fewer are a known issue.
     primary.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
     if is_imported:
         import_table(cluster, b"products")

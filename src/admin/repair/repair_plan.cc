@@ -195,12 +195,15 @@ Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, S
   int compared_count = 0;
   for (const Root& root : list_candidates(inventory)) {
     size_t max_missing_count = SIZE_MAX;
-    if (compared_count >= kMaxComparedStateCount &&
+    const bool is_kept = std::ranges::count(kept_checkpoints, root.checkpoint, &KeptCheckpoint::checkpoint) > 0;
+    // The checkpoints between it and the best one may be unreadable, so `compared_count` does not show its age.
+    const bool is_old_history = is_kept && compared_count > 0 &&
+                                root.checkpoint.id + kMaxComparedStateCount <= plan.state.catalog.checkpoint.id;
+    if ((compared_count >= kMaxComparedStateCount || is_old_history) &&
         std::ranges::count(inventory.roots, root.checkpoint, &Root::checkpoint) == 0) {
       // The collector spares the packs of the history's checkpoints. An earlier checkpoint has no longer log. Nodes
       // hold the log after it in memory, which can be a day long, so it replaces only a checkpoint that is not the
       // newest.
-      const bool is_kept = std::ranges::count(kept_checkpoints, root.checkpoint, &KeptCheckpoint::checkpoint) > 0;
       if (!is_kept || plan.state.missing_packs.empty() || !plan.skips_later_checkpoint) continue;
       max_missing_count = plan.state.missing_packs.size() - 1;
     }
