@@ -29,8 +29,7 @@ these reads are refused for the expired rows. A get of a row without a deadline 
 table whose rows keep expiring, and reader threads cannot use the memtable's earliest deadlines. So once the database has a log time, `SNAPSHOT.BEGIN` waits until that has reached the time of its `LATEST` or `MAXSTALE`.
 It costs a commit even if no deadline is near. It gets `STALE` while the log cannot commit, can get it while a new primary calibrates its clock, and gets it from a primary of 0.5.0 that logs no time by itself.
 
-A third independent tester showed that refusal without any due row, and measured 130 ms instead of 33 ms on the S3 profile. The fix stays, since the wrong answer was worse. Publishing the earliest deadline with each snapshot
-would remove most of that cost, and was not tried. The test is `tests/known_issues/test_snapshot_is_refused_without_due_row.py`.
+A third independent tester showed that refusal without any due row, and measured 130 ms instead of 33 ms on the S3 profile. [A bound of the deadlines](bug-snapshot-needs-commit-without-due-row.md) has removed a part of that cost.
 
 **A lost request.** The test of snapshots showed that a later change of `LogSubscriber` had dropped the deadline from a follower's probes. Its reads then waited for the primary's next sweep. It is sent again.
 

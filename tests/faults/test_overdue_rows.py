@@ -1,11 +1,13 @@
 """A read that proves its freshness returns no row that a write at that moment would see as expired."""
 
+import json
 import time
 
 import pytest
 
 from harness.client import ErrorReply, get_error_code
 from harness.router import start_router
+from harness.transfer import run_successfully
 from harness.waiting import wait_until
 
 TIME_TO_LIVE_MS = 1500
@@ -111,6 +113,47 @@ def test_latest_snapshot_has_no_overdue_row(cluster, uses_log_nodes):
     for reader in readers:
         time.sleep(0.01)
         reader.read("SNAPSHOT.BEGIN", "LATEST", "WAIT", 30_000)
+
+
+def test_follower_without_primary_begins_a_snapshot_until_a_row_is_due(cluster):
+    """The deadline of a dropped table has passed, and that of another row is an hour away."""
+    cluster.uses_log_nodes = False
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    writer = primary.connect()
+    overdue_time = write_token(writer)
+    follower.wait_for_checkpoint(writer.write("TABLE.CREATE", "first"))
+    writer.write("TABLE.DROP", "redis:0")
+    sleep_until(overdue_time)
+    assert writer.call("SET", "token", "anna", "EX", 3600) == "OK"
+    follower.wait_for_checkpoint(writer.write("TABLE.CREATE", "second"))
+    primary.kill()
+    time.sleep(0.6)
+    for option in (["LATEST"], ["MAXSTALE", 500]):
+        follower.connect().read("SNAPSHOT.BEGIN", *option, "WAIT", 10_000)
+
+
+@pytest.mark.parametrize("source", ["adoption", "restart", "import"])
+def test_snapshot_sees_the_deadlines_of_checkpointed_and_imported_rows(cluster, source):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(checkpoint_interval="1h" if source == "import" else "50ms")
+    follower = cluster.start_follower()
+    writer, deadline_s = primary.connect(), time.time() + 4
+    if source == "import":
+        path = cluster.directory / "rows.jsonl"
+        row = {"table": "redis:0", "key": "token", "value": "anna", "encoding": f"expires:{int(deadline_s * 1000)}"}
+        path.write_text(json.dumps(row) + "\n")
+        run_successfully(cluster, "import", path)
+    else:
+        assert writer.call("SET", "token", "anna", "PXAT", int(deadline_s * 1000)) == "OK"
+        follower.wait_for_checkpoint(writer.write("TABLE.CREATE", "last"))
+    primary.kill()
+    if source == "restart":
+        follower = cluster.start_follower()
+    time.sleep(max(0, deadline_s + 2.5 - time.time()))  # The store's clock has a resolution of a second.
+    client = follower.connect()
+    client.read_latest("TABLE.LIST")
+    if get_error_code(client.call("SNAPSHOT.BEGIN", "LATEST")) != "STALE":  # A slow primary has logged the expiry.
+        assert client.read("ROW.GET", "redis:0", "token").result is None
 
 
 def test_time_to_live_counts_down_without_writes_except_in_a_snapshot(cluster):

@@ -7,6 +7,16 @@ namespace {
 
 using SchemaChange = Memtable::SchemaChange;
 
+// Returns 0 if a deadline has passed at `log_time_ms`.
+uint64_t find_min_deadline_ms(const HandleMap& handles, uint64_t log_time_ms) {
+  uint64_t deadline_ms = kNoDeadlineMs;
+  handles.visit_from(0, [&](TableId /*table*/, const TableHandle& handle) {
+    deadline_ms = std::min(deadline_ms, handle.descriptor.find_min_deadline_ms());
+    return !has_expired(deadline_ms, log_time_ms);
+  });
+  return has_expired(deadline_ms, log_time_ms) ? 0 : deadline_ms;
+}
+
 }  // namespace
 
 AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& changes) {
@@ -17,13 +27,17 @@ AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& chan
   });
 
   AdoptionPlan plan{snapshot.checkpoint.id, changes.checkpoint, snapshot.point.schema_epoch, snapshot.handles};
+  plan.min_deadline_ms = snapshot.checkpoint_min_deadline_ms;
   for (const auto& [table, entry] : changes.tables) {
+    plan.min_deadline_ms = std::min(plan.min_deadline_ms, entry.descriptor.find_min_deadline_ms());
     const TableHandle* handle = snapshot.handles.find(table);
     const bool is_unchanged = handle != nullptr ? handle->descriptor == entry.descriptor : entry.descriptor.is_empty();
     if (is_unchanged || dropped_tables.contains(table)) continue;
     plan.handles.insert_or_assign(table, new TableHandle(entry.descriptor));
     ++plan.replaced_handle_count;
   }
+  if (has_expired(plan.min_deadline_ms, snapshot.log_time_ms))
+    plan.min_deadline_ms = find_min_deadline_ms(plan.handles, snapshot.log_time_ms);
   return plan;
 }
 

@@ -14,11 +14,12 @@ struct AdoptionPlan {
   Checkpoint checkpoint;
   uint64_t schema_epoch = 0;
   HandleMap handles;
+  uint64_t min_deadline_ms = kNoDeadlineMs;  // For Snapshot::checkpoint_min_deadline_ms.
   size_t replaced_handle_count = 0;
   bool was_rebased = false;
 
-  // Takes no lock, and costs O(changes). `changes` has at least the tables that changed between the checkpoint of
-  // `snapshot` and its own.
+  // Takes no lock, and costs O(changes), or up to O(tables) once the earliest deadline has passed. `changes` has at
+  // least the tables that changed between the checkpoint of `snapshot` and its own.
   static AdoptionPlan prepare(const Snapshot& snapshot, const Catalog& changes);
 
   // True if rebase() would visit at most `change_count` schema changes.

@@ -72,6 +72,8 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   for (const auto& [table, entry] : catalog.tables) {
     names.push_back(TableName::create(table, entry.name));
     if (!entry.descriptor.is_empty()) next->handles.insert_or_assign(table, new TableHandle(entry.descriptor));
+    next->checkpoint_min_deadline_ms =
+        std::min(next->checkpoint_min_deadline_ms, entry.descriptor.find_min_deadline_ms());
   }
   next->names = TableNames(std::move(names));
   next->leases = std::make_shared<Leases>(catalog.leases);
@@ -219,6 +221,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     next->batch_cut_sequence = current_->batch_cut_sequence;
     next->names = current_->names;
     next->handles = std::move(plan.handles);
+    next->checkpoint_min_deadline_ms = plan.min_deadline_ms;
     next->leases = current_->leases;
     next->position_gaps = current_->position_gaps;
     next->freshness = current_->freshness;

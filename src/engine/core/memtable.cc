@@ -9,6 +9,8 @@
 #include "storage/format/key_filter.h"
 #include "storage/format/lease.h"
 
+#include "storage/format/manifest.h"
+
 namespace fstore {
 namespace {
 
@@ -105,7 +107,12 @@ void Memtable::add_row(const Operation& operation, Position position) {
   if (operation.deadline_ms != kNoDeadlineMs) {
     uint64_t& min_deadline_ms = min_deadlines_.try_emplace(operation.table, kNoDeadlineMs).first->second;
     min_deadline_ms = std::min(min_deadline_ms, operation.deadline_ms);
+    add_deadline(operation.deadline_ms);
   }
+}
+
+void Memtable::add_deadline(uint64_t deadline_ms) {
+  if (deadline_ms < get_min_deadline_ms()) min_deadline_ms_.store(deadline_ms, std::memory_order_relaxed);
 }
 
 void Memtable::prefetch_insertions(std::span<const LogRecord> records) const {
@@ -198,6 +205,8 @@ Memtable::Node* Memtable::find_shortcut(uint64_t hash, TableId table, std::strin
 void Memtable::add_schema_change(const Operation& operation, uint64_t schema_epoch) {
   newest_schema_change_ =
       new (allocate_bytes(sizeof(SchemaChange))) SchemaChange{operation, schema_epoch, newest_schema_change_};
+  if (operation.type == OperationType::kAttachTable)
+    add_deadline(decode_valid_value<Tree>(operation.value).root.min_deadline_ms);
 }
 
 void Memtable::prefetch_filter(TableId table, const HashedKey& key) const {

@@ -62,6 +62,8 @@ class Memtable {
   [[nodiscard]] std::optional<Row> find_row(TableId table, const HashedKey& key, Position position) const;
   // May be newer than the caller's snapshot.
   [[nodiscard]] const SchemaChange* get_newest_schema_change() const { return newest_schema_change_; }
+  // The earliest deadline among all versions of rows, and the imported tables. It may be from after that snapshot.
+  [[nodiscard]] uint64_t get_min_deadline_ms() const { return min_deadline_ms_.load(std::memory_order_relaxed); }
   [[nodiscard]] size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
 
   // For frozen memtables.
@@ -89,6 +91,7 @@ class Memtable {
   Node* find_or_create_head(TableId table);
   void insert_head(Buckets buckets, Node* head);
   void grow_buckets();
+  void add_deadline(uint64_t deadline_ms);
 
   std::array<std::atomic<const TableEntry*>, kBucketCount> initial_bucket_array_{};
   const Buckets initial_buckets_{initial_bucket_array_};
@@ -106,6 +109,7 @@ class Memtable {
   std::vector<SharedBytes> segments_;
   std::vector<TableId> written_tables_;
   boost::unordered_flat_map<TableId, uint64_t> min_deadlines_;
+  std::atomic<uint64_t> min_deadline_ms_ = kNoDeadlineMs;
   LogPoint end_;
   uint64_t log_time_ms_ = 0;
 };

@@ -43,6 +43,7 @@ bool SegmentApplication::apply_slice(const Snapshot& current, Memtable& memtable
     record_rare_branch("checkpoint adopted while a segment is applied");
     next_->checkpoint = current.checkpoint;
     next_->handles = current.handles;
+    next_->checkpoint_min_deadline_ms = current.checkpoint_min_deadline_ms;
     handle_cursor_ = first_cursor_;
   }
   const bool is_memtable_complete = visit_operations(memtable_cursor_, max_cost, [&](const Operation& operation) {

@@ -19,6 +19,12 @@ size_t Snapshot::get_overlay_bytes() const {
   return byte_count;
 }
 
+uint64_t Snapshot::get_min_deadline_ms() const {
+  uint64_t deadline_ms = checkpoint_min_deadline_ms;
+  for (const auto& memtable : memtables) deadline_ms = std::min(deadline_ms, memtable->get_min_deadline_ms());
+  return std::max(deadline_ms, log_time_ms);
+}
+
 std::vector<std::shared_ptr<const Memtable>> Snapshot::get_frozen_memtables(uint64_t begin, uint64_t end) const {
   std::vector<std::shared_ptr<const Memtable>> result;
   for (size_t index = memtables.size() - 1; index > 0; --index) {

@@ -46,7 +46,8 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   uint64_t batch_cut_sequence = 0;  // Follows the last cut that was applied before it was known to be stored.
   Checkpoint checkpoint;
   TableNames names;
-  HandleMap handles;  // A table without a handle has no checkpointed rows.
+  HandleMap handles;                                    // A table without a handle has no checkpointed rows.
+  uint64_t checkpoint_min_deadline_ms = kNoDeadlineMs;  // No checkpointed row has an earlier deadline.
   // Everything logged after the checkpoint, newest first. All but the first are frozen.
   boost::container::small_vector<std::shared_ptr<const Memtable>, 4> memtables;
   std::shared_ptr<const Leases> leases;
@@ -72,6 +73,8 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
     return true;
   }
   [[nodiscard]] size_t get_overlay_bytes() const;
+  // No row that a read returns has an earlier deadline. Deleted and overwritten rows count until they are merged.
+  [[nodiscard]] uint64_t get_min_deadline_ms() const;
   // The frozen memtables that end after log sequence `begin` and at or before `end`, oldest first.
   [[nodiscard]] std::vector<std::shared_ptr<const Memtable>> get_frozen_memtables(uint64_t begin, uint64_t end) const;
 };

@@ -55,11 +55,9 @@ std::optional<TimePoint> get_expiry_check_time(const ReadRequest& request, TimeP
   return options.max_staleness ? std::optional(time - *options.max_staleness) : std::nullopt;
 }
 
-// The reads after SNAPSHOT.BEGIN may find any row, and a row may expire right after the log time. That time is 0 until
-// the database has its first deadline.
+// The reads after SNAPSHOT.BEGIN may find any row.
 uint64_t get_min_deadline_ms(const ReadRequest& request, const Snapshot& snapshot, uint64_t result_deadline_ms) {
-  return request.type == ReadRequest::Type::kBeginSnapshot && snapshot.log_time_ms > 0 ? snapshot.log_time_ms
-                                                                                       : result_deadline_ms;
+  return request.type == ReadRequest::Type::kBeginSnapshot ? snapshot.get_min_deadline_ms() : result_deadline_ms;
 }
 
 ReadOutcome make_overdue_refusal(const ReadRequest& request) {
