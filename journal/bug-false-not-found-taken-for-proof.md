@@ -25,6 +25,9 @@ A starting node also exits for a corrupt root only if ranged reads return the sa
 
 Confirming in the S3 client was rejected: the log's readers poll absent slots, and each poll would cost a listing.
 
+A later tester found that `fstore inspect --verify` still reported such an object as missing. `check_object()`, which repairs and purges use too, now reads a listed object six times, as it does a corrupt one.
+Failing with `kUnavailable` after that was tried first. A purge then stopped at a pack that it must rewrite, and a repair could not have passed an object that the store lists for ever.
+
 **Cost.** One listing for each of these reads of an absent object. `fstore primary` takes 3 s longer to refuse a store without read-after-write consistency.
 
 **Tests.** `tests/faults/test_false_not_found.py` for the reported cases, and `ConfirmedReadTest`. The other reads in the table have no tests of their own.

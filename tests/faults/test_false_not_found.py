@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness.scenario import call_until_answered
-from harness.transfer import generate_tables, read_tables, run_successfully, write_shuffled_file
+from harness.transfer import generate_tables, read_tables, run_command, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -67,3 +67,18 @@ def test_export_is_complete_after_an_object_was_not_found(cluster, key_part):
     cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": key_part, "count": 3})
     assert run_successfully(cluster, "export") == expected_output
     assert cluster.page_store.get_injection_count() == 3
+
+
+@pytest.mark.parametrize("key_part", ["/packs/", "/checkpoints/", "/log/", "/root"])
+def test_intact_database_is_verified_and_has_a_history(cluster, key_part):
+    primary = cluster.start_primary(create_history="1h")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", "1", "paid"))
+    assert primary.stop() == 0
+    for command, options in [("inspect", {"verify": True}), ("history", {}), ("history", {"prefix": "orders"})]:
+        cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": key_part, "count": 1})
+        run_successfully(cluster, command, **options)
+    cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": key_part, "count": 5})
+    result = run_command(cluster, "inspect", verify=True)
+    assert result.returncode in (0, 1), f"expected no damage, got: {result.stdout}"

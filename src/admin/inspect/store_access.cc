@@ -6,6 +6,7 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore::inspect {
 namespace {
@@ -80,8 +81,12 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
     // The client has already repeated a request that is kUnavailable.
     const int max_attempt_count =
         has_error_code(status, ErrorCode::kUnavailable) ? kMaxUnavailableCount : kMaxCorruptReadCount;
-    const bool is_transient =
-        has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
+    bool is_transient = has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
+    if (has_error_code(object, ErrorCode::kNotFound)) {
+      const Result<bool> is_listed = co_await is_object_listed(store, request.key, request.priority);
+      FSTORE_CO_RETURN_IF_ERROR(is_listed);
+      is_transient = *is_listed;
+    }
     if (attempt >= max_attempt_count && has_error_code(status, ErrorCode::kUnavailable)) {
       status = co_await classify_failed_delivery(store, request, status.error());
       // An outage may have ended just before the probe.

@@ -25,6 +25,7 @@ using Checker = absl::AnyInvocable<Status(const SharedBytes&)>;
 Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix);
 
 // Reads an object and passes it to `check`. After kCorrupt it reads again, since the damage may be in transit.
+// So it does after kNotFound, if the store lists the object.
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check);
 
 // A seal is returned as a segment without bytes.

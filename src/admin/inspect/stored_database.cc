@@ -127,7 +127,7 @@ void StoredDatabase::include_attachments() {
 
 Task<Result<Root>> read_root(ObjectStore& store) {
   Result<Root> root = co_await retry_while_corrupt(
-      [&] { return read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}); });
+      [&] { return read_object_or_confirm_absence<Root>(store, {std::string(kRootKey), {}, Priority::kControl}); });
   if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
   bool has_database_object = false;
   const auto check_object = [&](const ObjectSummary& object) {
