@@ -10,6 +10,8 @@
 
 **Cost.** One listing in each unplanned takeover by a running follower.
 
-**Limits.** A node that has applied the batches of log nodes has no such segments. `fstore repair` rebuilds those from the log nodes.
+**With log nodes.** A node that has applied batches has no such segments, and keeping a joined copy would cost every follower memory and CPU time for each write. So after the seal, the candidate lists the slots of
+the generation, and rebuilds the missing ones from the members, beside its recovery of the tail. That costs one more listing in an unplanned takeover. Only the history needs these segments, so the takeover
+continues after an error, or after 5 s.
 
-**Test.** `test_successor_restores_the_lost_segments_that_it_has_applied` in `tests/faults/test_log_damage.py`.
+**Tests.** `test_successor_restores_the_lost_segments_that_it_has_applied` and `test_successor_restores_lost_segments_from_the_log_nodes` in `tests/faults/test_log_damage.py`.

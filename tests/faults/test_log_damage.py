@@ -520,3 +520,24 @@ def test_follower_does_not_take_over_while_a_manifest_is_lost(cluster):
     assert primary.has_info(role="primary", term=1)
     cluster.store.put_object(key, manifest)
     assert follower.connect().call("PROMOTE") == "OK"
+
+
+def test_successor_restores_lost_segments_from_the_log_nodes(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(create_history="1h", checkpoint_interval="1h")
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h", checkpoint_interval="1h")
+    client = primary.connect()
+    client.write_to_store("TABLE.CREATE", "orders")
+    for index in range(7):
+        position = client.write_to_store("ROW.PUT", "orders", index, "in a lost segment" if index in (0, 2) else "paid")
+    assert successor.connect().read_latest("ROW.COUNT", "orders") == 7
+    primary.kill()
+    for key in cluster.store.list_objects("log/"):
+        if b"lost segment" in cluster.store.get_object(key):
+            cluster.store.delete_object(key)
+
+    assert successor.connect().call("PROMOTE") == "OK"
+    successor.connect().write_to_store("ROW.PUT", "orders", "later", "paid")
+    result = run_command(cluster, "export", position=position, retry_timeout="2s")
+    assert result.stdout.count("in a lost segment") == 2, result.stderr
+    assert run_command(cluster, "inspect", verify=True).returncode == 0

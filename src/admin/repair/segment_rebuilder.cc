@@ -33,9 +33,7 @@ Task<Result<RebuiltSegments>> rebuild_segments(Transport& transport, Root root, 
   for (std::string& bytes : *batches) {
     const Result<Segment> batch = decode_segment(share_bytes(std::move(bytes)));
     FSTORE_CO_RETURN_IF_ERROR(batch);
-    SegmentBuilder records;
-    for (const LogRecord& record : batch->records) records.add_record(record);
-    joined_segments[batch->header.slot].add_batch(batch->header, records);
+    joined_segments[batch->header.slot].add_batch(*batch);
   }
   RebuiltSegments segments;
   for (auto& [slot, segment] : joined_segments) {

@@ -4,6 +4,7 @@
 
 #include "cluster/quorum_log/generation_recovery.h"
 #include "cluster/quorum_log/hidden_generation.h"
+#include "cluster/quorum_log/segment_restoration.h"
 #include "cluster/quorum_log/switching_appender.h"
 #include "quorum/client/generation_probe.h"
 #include "runtime/base/coverage.h"
@@ -37,6 +38,7 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
   std::optional<GenerationRecovery> recovery;
   if (claim.generation.is_open()) recovery.emplace(replica_, links_, claim, on_progress);
   const uint64_t predecessor_nonce = request.predecessor_nonce;
+  const bool is_planned = request.reported_end.has_value();
   Result<LogEnd> end = co_await StoreLog::seal_earlier_terms(std::move(request));
   FSTORE_CO_RETURN_IF_ERROR(end);
   FSTORE_CO_RETURN_IF_ERROR(co_await restore_hidden_generation(claim.term, predecessor_nonce, *end));
@@ -48,9 +50,15 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
     if (!recovery || !has_same_tail(claim, *root)) recovery.emplace(replica_, links_, *root, on_progress);
     TaskGroup tasks;
     Future<Result<LogEnd>> new_end = tasks.spawn(recovery->store_tail(*end));
+    Future<bool> restoration = is_planned || root->generation.is_loss_accepted
+                                   ? make_ready_future(true)
+                                   : tasks.spawn(restore_generation_segments(replica_, links_, *root));
     for (; root->term == claim.term; root = replica_.roots.get_newest_root()) {
       co_await new_end.wait_until_ready(get_current_time() + kRootPollInterval);
-      if (new_end.is_ready()) co_return new_end.take_value();
+      if (new_end.is_ready()) {
+        co_await restoration.wait_until_ready(get_current_time() + kRestorationTimeout);
+        co_return new_end.take_value();
+      }
       std::ignore = co_await replica_.roots.read_root();
     }
   }

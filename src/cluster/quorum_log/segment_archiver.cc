@@ -25,6 +25,12 @@ void JoinedSegment::add_batch(const SegmentHeader& batch, const SegmentBuilder& 
   records.add_records(batch_records);
 }
 
+void JoinedSegment::add_batch(const Segment& batch) {
+  SegmentBuilder batch_records;
+  for (const LogRecord& record : batch.records) batch_records.add_record(record);
+  add_batch(batch.header, batch_records);
+}
+
 SegmentArchiver::SegmentArchiver(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot,
                                  AppenderCallbacks& callbacks)
     : uploader_(store, errors, database_id, first_slot), callbacks_(callbacks), end_slot_(first_slot) {

@@ -15,6 +15,7 @@ struct JoinedSegment {
   SegmentBuilder records;
 
   void add_batch(const SegmentHeader& batch, const SegmentBuilder& batch_records);
+  void add_batch(const Segment& batch);
 };
 
 // Joins consecutive batches into segments, and stores those a few times a second. Followers apply a stored segment on
