@@ -14,6 +14,8 @@ other contents under the same name is a proof as well.
 
 **Cost.** Two more GETs for each step with a new checkpoint.
 
-**Limit.** If neither history has a write after the rollback and the source no longer retains the standby's checkpoint, only the sizes of their packs tell them apart.
+**Without writes.** If neither history has a write after the rollback, neither has a gap. A purge that was repeated in both wrote packs with the same names and sizes, and the standby kept the wrong bytes.
+So if the source no longer retains the standby's checkpoint, and may have had a new primary, the copier compares the packs that both catalogs name. It lists both stores, reads the last 8 bytes of the packs whose ETags differ,
+and refuses only after it has verified both whole packs. Comparing only the newest packs was rejected, since a later pack can be equal by chance. Between stores whose ETags never agree, such a resynchronization costs two small GETs for each pack.
 
-**Test.** `test_copier_refuses_a_source_that_has_used_its_term_again`.
+**Tests.** `test_copier_refuses_a_source_that_has_used_its_term_again` and `test_copier_compares_the_packs_of_histories_without_writes` in tests/faults/test_reused_names.py.

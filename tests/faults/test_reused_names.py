@@ -1,6 +1,7 @@
 """A rollback, a repair or a switch to a standby leaves two histories, which must not be taken for each other."""
 
 import json
+import os
 
 import pytest
 
@@ -9,6 +10,7 @@ from harness.standby import Copier, get_log_end
 from harness.store import format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
     generate_tables,
     read_objects,
     read_tables,
@@ -66,6 +68,46 @@ def test_copier_refuses_a_source_that_has_used_its_term_again(cluster, standby, 
     assert "rolled back" in copier.process.read_log()
     assert read_objects(standby) == standby_objects
     assert read_tables(standby.start_primary().connect()) == expected_tables
+
+
+def test_copier_compares_the_packs_of_histories_without_writes(cluster, standby):
+    """Both histories have the same purge, which writes packs with the same names and sizes, but other bytes."""
+    tables = ["a:orders", "b:orders"]
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    client = primary.connect()
+    client.write("TABLE.CREATE", *tables)
+    for table in tables:
+        rows = (field for key in range(4000) for field in (f"{key:04}", os.urandom(100)))
+        primary.wait_for_checkpoint(client.write("ROW.PUT", table, *rows))
+    for table in tables:
+        position = client.write("ROW.DEL", table, "0001")
+        primary.wait_for_checkpoint(position)
+    assert primary.stop() == 0
+    objects = read_objects(cluster)
+
+    def purge_in_new_term():
+        primary.restart()
+        primary.wait_until_primary()
+        run_successfully(cluster, "purge", prefix="a:")
+
+    purge_in_new_term()
+    assert primary.stop() == 0
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(position, "checkpoint_position")
+    assert copier.process.stop() == 0
+    old_root = standby.store.get_object("root")
+    replace_objects(cluster, objects)
+    purge_in_new_term()
+    for _ in range(3):  # The source then no longer retains the checkpoint of the standby.
+        run_successfully(cluster, "purge", dropped_only=True)
+    assert primary.stop() == 0
+
+    copier.process.restart()
+    wait_until(lambda: not copier.process.is_running() or standby.store.get_object("root") != old_root, "it decides")
+    copier.process.popen.terminate()  # It may have refused the source.
+    copier.process.wait_for_exit()
+    result = run_command(standby, "inspect", verify=True)
+    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.parametrize("is_copier_restarted", [False, True])

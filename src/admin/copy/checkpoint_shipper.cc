@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <ranges>
 
 #include "storage/metadata/stored_objects.h"
 
@@ -208,6 +209,9 @@ Task<Result<std::vector<Manifest>>> CheckpointShipper::read_checkpoint_objects(s
 
 Task<Status> CheckpointShipper::publish_changes(Changes& changes, ImportShipper* imports) {
   absl::btree_map<PackId, PackUsage> new_packs;
+  absl::btree_map<PackId, PackUsage> kept_packs;
+  // A rollback needs a new primary. If neither history has a write after it, only their packs differ.
+  const bool compares_packs = changes.has_full_catalog && changes.root.primary_nonce != source_nonce_;
   for (const Manifest& manifest : changes.manifests) {
     for (const PackUsage& usage : manifest.packs) {
       if (usage.live_bytes == 0) {
@@ -217,9 +221,13 @@ Task<Status> CheckpointShipper::publish_changes(Changes& changes, ImportShipper*
         new_packs[usage.pack] = usage;
       } else if (known->second.total_bytes != usage.total_bytes) {
         co_return standby_.get_lineage().refuse_reused_name(get_pack_key(usage.pack));
+      } else if (compares_packs) {
+        kept_packs[usage.pack] = usage;
       }
     }
   }
+  const auto kept_usages = kept_packs | std::views::values;
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.compare_packs({kept_usages.begin(), kept_usages.end()}));
   std::vector<PackUsage> packs;
   for (const auto& [pack, usage] : new_packs) {
     if (imports == nullptr || !imports->take_provided_pack(pack)) packs.push_back(usage);
@@ -235,6 +243,7 @@ Task<Status> CheckpointShipper::publish_changes(Changes& changes, ImportShipper*
   if (changes.has_full_catalog) changes.manifests = {subtract_catalog(catalog_, previous)};
   catalog_.checkpoint = changes.root.checkpoint;
   has_catalog_ = true;
+  source_nonce_ = changes.root.primary_nonce;
   progress_.checkpoint_position = changes.root.checkpoint.point.position;
   co_return Status();
 }

@@ -51,6 +51,7 @@ class CheckpointShipper {
   Duration retention_;
   DeletionSchedule& schedule_;
   StandbyProgress& progress_;
+  std::optional<uint64_t> source_nonce_;  // Of the source's primary, when the last checkpoint was published.
   bool has_catalog_ = false;
   Catalog catalog_;  // Of the standby's checkpoint, without the tables.
   Term collector_term_ = 0;

@@ -1,6 +1,7 @@
 #include "admin/copy/standby_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/copy/pack_copier.h"
@@ -46,6 +47,23 @@ bool have_same_records(const SharedBytes& first_body, const SharedBytes& second_
   const Result<Segment> second = decode_segment(second_body);
   return first && second && first->header.previous_position == second->header.previous_position &&
          encode_value(first->records) == encode_value(second->records);
+}
+
+struct PackObject {
+  uint64_t size = 0;
+  std::string etag;
+};
+using PackObjects = absl::btree_map<PackId, PackObject>;
+
+Task<Result<PackObjects>> list_pack_objects(ObjectStore& store) {
+  PackObjects objects;
+  const auto add_pack = [&](ObjectSummary object) {
+    if (const std::optional<PackId> pack = parse_pack_key(object.key))
+      objects[*pack] = {object.size, std::move(object.etag)};
+    return true;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {"packs/"}, add_pack));
+  co_return objects;
 }
 
 Task<Status> copy_known_pack(StandbyStore& standby, PackUsage usage) {
@@ -266,6 +284,37 @@ Task<Status> StandbyStore::list_packs(std::string prefix) {
     return true;
   };
   co_return co_await retry_request([&] { return visit_objects(store_, {prefix}, add_pack); });
+}
+
+Task<Status> StandbyStore::compare_packs(std::vector<PackUsage> packs) {
+  if (packs.empty()) co_return Status();
+  const Result<PackObjects> own = co_await retry_request([&] { return list_pack_objects(store_); });
+  FSTORE_CO_RETURN_IF_ERROR(own);
+  const Result<PackObjects> source = co_await retry_request([&] { return list_pack_objects(source_); });
+  FSTORE_CO_RETURN_IF_ERROR(source);
+  // Different ETags prove nothing, since they depend on the store and its encryption.
+  std::erase_if(packs, [&](const PackUsage& usage) {
+    if (!own->contains(usage.pack) || !source->contains(usage.pack)) return true;
+    const PackObject& object = own->at(usage.pack);
+    return object.size < kChecksumBytes || (!object.etag.empty() && object.etag == source->at(usage.pack).etag);
+  });
+  co_return co_await inspect::run_concurrently(packs.size(), concurrency_, [&](size_t index) {
+    return retry_request([&, index] { return compare_pack(packs[index], own->at(packs[index].pack).size); });
+  });
+}
+
+Task<Status> StandbyStore::compare_pack(PackUsage usage, uint64_t object_bytes) {
+  const GetRequest request{get_pack_key(usage.pack), ByteRange{object_bytes - kChecksumBytes, kChecksumBytes}};
+  const Result<StoredObject> own_checksum = co_await store_.get_object(request);
+  const Result<StoredObject> source_checksum = co_await source_.get_object(request);
+  if (own_checksum && source_checksum && *own_checksum->body == *source_checksum->body) co_return Status();
+  const Result<VerifiedBody> own = co_await read_pack(store_, usage.pack, usage.total_bytes);
+  const Result<VerifiedBody> source = co_await read_pack(source_, usage.pack, usage.total_bytes);
+  if (is_object_lost(own) || is_object_lost(source)) co_return Status();
+  FSTORE_CO_RETURN_IF_ERROR(own);
+  FSTORE_CO_RETURN_IF_ERROR(source);
+  if (*own->body == *source->body) co_return Status();
+  co_return lineage_.refuse_reused_name(store_.get_key_namespace().qualify_key(request.key));
 }
 
 Task<Status> StandbyStore::copy_packs(std::vector<PackUsage> packs) {

@@ -56,6 +56,8 @@ class StandbyStore {
   Task<Result<uint32_t>> copy_pack(PackId pack, std::optional<uint32_t> total_bytes);
   // Lets these two keep the packs below `prefix` that an earlier run has stored.
   Task<Status> list_packs(std::string prefix);
+  // Refuses the source if both stores have an intact pack of `packs`, with different contents.
+  Task<Status> compare_packs(std::vector<PackUsage> packs);
 
   // Repeats `attempt` while a store is unavailable, or damages its replies.
   template <typename Function>
@@ -78,6 +80,7 @@ class StandbyStore {
   Task<Status> try_write_object(PutRequest request);
   Task<Status> reconcile_object(std::string key, SharedBytes body);
   Task<bool> has_source_directory(PackId pack, SharedBytes body);
+  Task<Status> compare_pack(PackUsage usage, uint64_t object_bytes);
   Task<Result<VerifiedBody>> read_pack(ObjectStore& store, PackId pack, std::optional<uint32_t> total_bytes);
 
   ObjectStore& store_;
