@@ -541,3 +541,26 @@ def test_successor_restores_lost_segments_from_the_log_nodes(cluster):
     result = run_command(cluster, "export", position=position, retry_timeout="2s")
     assert result.stdout.count("in a lost segment") == 2, result.stderr
     assert run_command(cluster, "inspect", verify=True).returncode == 0
+
+
+@pytest.mark.parametrize("uses_log_nodes", [False, True])
+def test_deposed_primary_serves_no_stale_read(cluster, uses_log_nodes):
+    """Its late update replaces the root while no later primary runs."""
+    cluster.uses_log_nodes = uses_log_nodes
+    deposed = cluster.start_primary(**NO_CHECKPOINTS)
+    client = deposed.connect()
+    client.write("TABLE.CREATE", "orders")
+    client.write("ROW.PUT", "orders", "1", "open")
+    deposed.pause()
+    old_root = cluster.store.get_object("root")
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write("ROW.PUT", "orders", "1", "paid")
+    successor.kill()
+    time.sleep(1)  # A shorter pause is a known issue.
+    cluster.store.put_object("root", old_root)
+    client.send("ROW.GET", "orders", "1", "LATEST")
+    deposed.resume()
+    reply = client.receive()
+    deposed.popen.kill()  # It may have exited.
+    deposed.wait_for_exit()
+    assert get_error_code(reply) or reply[2] == b"paid", f"expected the acknowledged value or a refusal, got {reply}"

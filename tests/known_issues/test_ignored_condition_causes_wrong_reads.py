@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.client import get_error_code
 from harness.store import BUCKET, PREFIX
 from harness.waiting import poll_until, wait_until
 
@@ -47,25 +46,3 @@ def test_follower_shows_no_write_of_a_deposed_primary(cluster, has_trigger):
     assert not was_visible or client.read_latest("ROW.GET", "orders", "1"), (
         "the follower showed a write that has vanished"
     )
-
-
-def test_deposed_primary_serves_no_stale_read(cluster, has_trigger):
-    """Its late update replaces the root while no later primary runs."""
-    cluster.uses_log_nodes = False
-    deposed = cluster.start_primary(**NO_CHECKPOINTS)
-    client = deposed.connect()
-    client.write("TABLE.CREATE", "orders")
-    client.write("ROW.PUT", "orders", "1", "open")
-    deposed.pause()
-    old_root = cluster.store.get_object("root")
-    successor = cluster.start_primary(**NO_CHECKPOINTS)
-    successor.connect().write("ROW.PUT", "orders", "1", "paid")
-    successor.kill()
-    if has_trigger:
-        cluster.store.put_object("root", old_root)
-    client.send("ROW.GET", "orders", "1", "LATEST")
-    deposed.resume()
-    reply = client.receive()
-    deposed.popen.kill()  # It may have exited.
-    deposed.wait_for_exit()
-    assert get_error_code(reply) or reply[2] == b"paid", f"expected the acknowledged value or a refusal, got {reply}"

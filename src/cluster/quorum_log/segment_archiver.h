@@ -36,6 +36,7 @@ class SegmentArchiver {
 
   // Follows the slot of the last batch.
   [[nodiscard]] LogSlot get_end_slot() const { return end_slot_; }
+  [[nodiscard]] uint64_t get_first_unstored_sequence() const { return uploader_.get_first_unstored_sequence(); }
   [[nodiscard]] uint64_t get_unstored_bytes() const { return unstored_bytes_; }
   // When the oldest batch that the store lacks was added.
   [[nodiscard]] std::optional<TimePoint> find_oldest_batch_time() const;

@@ -39,6 +39,8 @@ constexpr Duration kStoreTimeout = 1s;
 constexpr Duration kArchiveStallDelay = 10s;
 // Below the time after which RootTracker suspects the root.
 constexpr Duration kRootPollInterval = 400ms;
+// The default --failover-timeout. A primary that confirms its term more often sees the root of such a successor.
+constexpr Duration kMaxConfirmationGap = 1s;
 constexpr Duration kDeletionInterval = 5s;
 constexpr Duration kErasureTimeout = 10s;
 constexpr Duration kStatusInterval = 100ms;
@@ -146,21 +148,41 @@ Task<bool> SwitchingAppender::confirm_generations(TimePoint deadline) {
 Task<Result<bool>> SwitchingAppender::confirm_term() {
   if (store_appender_) {
     const std::shared_ptr<StoreAppender> appender = store_appender_;
-    co_return co_await appender->confirm_term();
+    const Result<bool> is_current = co_await appender->confirm_term();
+    if (is_current != true) co_return is_current;
+    co_return co_await confirm_no_missed_takeover();
   }
   if (!pause_time_) {
     // Members whose disks are full or hung still answer.
     const bool has_quorum =
         generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize;
     const TimePoint deadline = get_current_time() + (has_quorum ? kQuorumTimeout : kUrgentDescribeTimeout);
-    if (co_await confirm_generations(deadline)) co_return true;
+    if (co_await confirm_generations(deadline)) {
+      confirmation_time_ = get_current_time();
+      co_return true;
+    }
   }
   const Result<StoredRoot> stored = co_await read_root_in_time(replica_.roots, get_store_timeout());
   FSTORE_CO_RETURN_IF_ERROR(stored);
   const LogGeneration& generation = stored->root.generation;
   if (stored->root.term != next_slot_.term) co_return false;
-  if (!generation.is_open() || generation.serial <= generation_.serial) co_return true;
+  if (!generation.is_open() || generation.serial <= generation_.serial) co_return co_await confirm_no_missed_takeover();
   co_return (co_await is_log_sealed(generation.first_sequence)).map(std::logical_not());
+}
+
+// A late update can have replaced the root of a successor that this node has never seen, but not its seal. An
+// unreadable slot is no evidence, since the root alone suffices on a store that enforces conditions.
+Task<bool> SwitchingAppender::confirm_no_missed_takeover() {
+  if (get_current_time() - confirmation_time_ >= kMaxConfirmationGap) {
+    uint64_t sequence = next_slot_.sequence;
+    if (store_appender_) sequence = store_appender_->get_first_unstored_sequence();
+    if (generation_appender_) sequence = generation_appender_->get_archiver().get_first_unstored_sequence();
+    const Result<bool> is_sealed =
+        co_await find_seal(replica_.store, {next_slot_.term, sequence}, sequence + kMaxSegmentsInFlight);
+    is_seal_found_ = is_seal_found_ || is_sealed == true;
+  }
+  confirmation_time_ = get_current_time();
+  co_return !is_seal_found_;
 }
 
 // During an overlap, a successor may have sealed only the new generation.

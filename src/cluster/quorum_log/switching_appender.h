@@ -43,6 +43,7 @@ class SwitchingAppender final : public LogAppender {
   template <typename Appender>
   Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
   Task<bool> wait_for_confirmation();
+  Task<bool> confirm_no_missed_takeover();
   Task<bool> confirm_generations(TimePoint deadline);
   void start_store_commits();
 
@@ -89,8 +90,10 @@ class SwitchingAppender final : public LogAppender {
   // At most one of the two is set, and neither before the first switch of a term that began with a generation.
   std::shared_ptr<StoreAppender> store_appender_;
   std::shared_ptr<GenerationAppender> generation_appender_;
-  LogGeneration generation_;  // In the last root that this node is known to have stored.
-  LogSlot next_slot_;         // Of the first batch after the last pause.
+  LogGeneration generation_;                          // In the last root that this node is known to have stored.
+  TimePoint confirmation_time_ = get_current_time();  // When the last confirmation of the term ended.
+  bool is_seal_found_ = false;
+  LogSlot next_slot_;  // Of the first batch after the last pause.
   Position sent_position_;
   uint64_t batch_count_ = 0;
   uint64_t switch_batch_count_ = 0;  // At the last pause.

@@ -24,6 +24,9 @@ class SegmentUploader {
   // Sets the `database_id`, `slot` and `in_flight_count` of `header`. Requires that all segments are durable that
   // precede this one by kMaxSegmentsInFlight or more.
   Upload upload_segment(SegmentHeader header, SegmentBuilder records);
+  [[nodiscard]] uint64_t get_first_unstored_sequence() const {
+    return pending_sequences_.empty() ? next_slot_.sequence : *pending_sequences_.begin();
+  }
 
  private:
   Task<bool> store_segment(LogSlot slot, SharedBytes bytes);

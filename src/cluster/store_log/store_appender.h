@@ -19,6 +19,7 @@ class StoreAppender final : public LogAppender {
   AppendedBatch append_batch(SegmentHeader header, SegmentBuilder records) override;
   Task<Result<bool>> confirm_term() override;
   Task<std::optional<uint64_t>> find_final_batch_count(uint64_t committed_count) override;
+  [[nodiscard]] uint64_t get_first_unstored_sequence() const { return uploader_.get_first_unstored_sequence(); }
 
  private:
   Task<bool> commit_segment(SegmentUploader::Upload upload);
