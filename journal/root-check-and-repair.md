@@ -25,7 +25,7 @@ A running primary still rewrites its root under an ETag that it knows. Replacing
 copies the readable segments to a new term above all stored sequences, and records a gap in positions as a duplicate does. It deletes nothing. It stores the new root's backup before its
 catalog, so that no node starts from the old root once the new manifest hides the older ones.
 
-**Not changed.** A late root update of the current term still ends the running nodes. The primary could write its root back, but an S3 tool that rolls the prefix back, root first, looks the same.
+**Not changed.** A late root update of the current term still ends the running nodes. The primary could write its root back, but an S3 tool that rolls the prefix back, root first, looks the same. That has [changed for the primary's own updates](bug-late-root-update-ends-all-nodes.md).
 
 ## A second attempt at the triple fault
 

@@ -409,6 +409,25 @@ def test_primary_restores_a_root_that_a_late_update_of_an_earlier_term_replaced(
     assert count_rows(cluster.start_follower()) == 3
 
 
+def test_primary_restores_a_root_that_its_own_late_update_replaced(cluster):
+    primary = cluster.start_primary(use_proxies=True, checkpoint_interval="50ms")
+    follower = cluster.start_follower()
+    client = primary.connect()
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    primary.store_proxy.hold_request(f"PUT {ROOT_PATH} ".encode())
+    for key in range(3):
+        follower.wait_for_checkpoint(client.write("ROW.PUT", "t", key, "value"))
+
+    cluster.page_store.set_faults({"fault": "ignore_if_match", "key_contains": "/root"})
+    assert primary.store_proxy.is_holding_request
+    primary.store_proxy.heal()
+    wait_until(lambda: not primary.is_running() or "restored" in primary.read_log(), "the primary reacts")
+    cluster.page_store.set_faults()
+    assert primary.is_running(), primary.read_log()
+    follower.wait_for_checkpoint(client.write("ROW.PUT", "t", "after", "value"))
+    assert count_rows(cluster.start_follower()) == 4
+
+
 def test_deposed_primary_does_not_restore_its_root(cluster):
     cluster.start_primary().kill()
     old_root = cluster.store.get_object("root")

@@ -1,4 +1,4 @@
-"""All running nodes exit if the store ignores the condition of a late root update of the current term, as MinIO can."""
+"""All running nodes exit if the store ignores the condition of a late root update that the primary has not sent."""
 
 import pytest
 

@@ -16,9 +16,10 @@
 namespace fstore {
 namespace {
 
-// A "not found" may come from a proxy or a restarting store, and a root of an earlier term is about to be restored by
+// A "not found" may come from a proxy or a restarting store, and a root from a late update is about to be restored by
 // the primary. Neither ends the node unless this many consecutive reads find it, which take about 3 s.
 constexpr int kMaxRegressedReadCount = 12;
+constexpr size_t kMaxRepeatedVersionCount = 1024;
 // A root is repaired once no read of it has succeeded for this long.
 constexpr Duration kRepairDelay = 1s;
 
@@ -119,7 +120,7 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
     if (!known || read_count == kMaxRegressedReadCount) break;
     if (has_error_code(root, ErrorCode::kNotFound)) {
       errors_.report_error("reading the root", root.error());
-    } else if (root && root->database_id == known->database_id && root->term < known->term) {
+    } else if (root && may_be_late_update(*root, *known)) {
       co_await restore_root(root->term, etag);
     } else {
       break;
@@ -159,6 +160,16 @@ void RootTracker::begin_own_term(LogSlot first_slot) {
 LogSlot RootTracker::get_own_first_slot() const {
   const MutexLock lock(mutex_);
   return own_first_slot_;
+}
+
+// A rollback of the whole prefix can begin with the root, and must not be undone. So the primary restores its own term
+// only over an update that it may have sent twice. Other nodes cannot know that, and wait for it.
+bool RootTracker::may_be_late_update(const Root& stored, const Root& known) const {
+  if (stored.database_id != known.database_id) return false;
+  if (stored.term != known.term) return stored.term < known.term;
+  if (stored.primary_nonce != known.primary_nonce || stored.version >= known.version) return false;
+  const MutexLock lock(mutex_);
+  return own_first_slot_.term != known.term || std::ranges::count(repeated_versions_, stored.version) > 0;
 }
 
 Task<bool> RootTracker::is_next_term_empty(Term term) {
@@ -226,7 +237,10 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
   const LogSlot first_slot = get_own_first_slot();
   if (first_slot.term != get_newest_root()->term) co_return;
   // If the seal is gone too, the whole store was rolled back, and lacks the objects that the newest root names.
-  if (!co_await store_.get_object({get_log_key({first_slot.term - 1, first_slot.sequence}), {}, Priority::kControl})) {
+  const GetRequest seal{get_log_key({first_slot.term - 1, first_slot.sequence}), {}, Priority::kControl};
+  if (stored_term == first_slot.term) {
+    if (const std::shared_ptr<const Root> newest = get_newest_root(); !co_await has_objects_of(*newest)) co_return;
+  } else if (!co_await store_.get_object(seal)) {
     co_return;
   }
   if (!co_await is_next_term_empty(first_slot.term)) co_return;
@@ -238,7 +252,7 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
   if (root->term != first_slot.term) co_return;
   const Result<std::string> etag = co_await put_root(*root, stored_etag);
   if (!etag) co_return;
-  spdlog::error("the store replaced the root of term {} with one of term {}; restored version {}", root->term,
+  spdlog::error("the store replaced the root of term {} with an older one of term {}; restored version {}", root->term,
                 stored_term, root->version);
 }
 
@@ -261,7 +275,14 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       const MutexLock lock(mutex_);
       last_sent_version_ = root.version;
     }
+    const uint64_t retry_count = store_.get_traffic().retry_count;
     Result<std::string> etag = co_await put_root(root, expected.etag);
+    // The count includes the retries of other requests.
+    if (!etag || store_.get_traffic().retry_count != retry_count) {
+      const MutexLock lock(mutex_);
+      if (repeated_versions_.size() == kMaxRepeatedVersionCount) repeated_versions_.pop_front();
+      repeated_versions_.push_back(root.version);
+    }
     if (etag) {
       StoredRoot stored{std::move(root), std::move(*etag)};
       observe_stored_root(stored);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -47,7 +48,7 @@ class RootTracker {
   // Records a value that is or was stored.
   void observe_root(const Root& root);
   // This node has become the primary of the term of `first_slot`. If a store that fails to enforce If-Match applies a
-  // late update of an earlier term, read_root() then restores the newest root.
+  // late update of an earlier term or of this node, read_root() then restores the newest root.
   void begin_own_term(LogSlot first_slot);
   // For the primary, throughout its term. Rewrites a damaged or undeliverable root whose ETag has not changed.
   Task<> repair_damaged_roots();
@@ -56,6 +57,7 @@ class RootTracker {
 
  private:
   void observe_stored_root(const StoredRoot& stored);
+  [[nodiscard]] bool may_be_late_update(const Root& stored, const Root& known) const;
   // False if this node may have been deposed unnoticed.
   Task<bool> is_next_term_empty(Term term);
   // False if the prefix may hold something else by now.
@@ -70,6 +72,7 @@ class RootTracker {
   std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const StoredRoot> last_stored_ ABSL_GUARDED_BY(mutex_);  // The newest one with a known ETag.
   uint64_t last_sent_version_ ABSL_GUARDED_BY(mutex_) = 0;                 // By replace_root().
+  std::deque<uint64_t> repeated_versions_ ABSL_GUARDED_BY(mutex_);         // The last whose PUTs may still be applied.
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   TimePoint ages_time_ ABSL_GUARDED_BY(mutex_);  // When the ages of `newest_` were first seen.
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
