@@ -44,6 +44,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Position gaps between terms](position-gaps.md)
 - [Restoring the last segments of the log from a node](lost-last-segments.md)
 - [One check of the root in nodes, and `fstore repair`](root-check-and-repair.md)
+- [Losses and wrong answers that stay open](open-losses.md)
 - [A late DELETE after a rollback](deletion-expiry.md)
 - [Proofs of freshness in one round trip](parallel-proofs.md)
 - [Where a commit's time goes](commit-latency.md)

@@ -1,0 +1,45 @@
+# Losses and wrong answers that stay open
+
+Each of these is a known issue. This entry records why the remaining ideas were rejected. They were examined in the code, and none was built.
+
+## A library without `CLIENT SETINFO` leaves its snapshot
+
+After a reconnection, the next read has the same bytes as an ordinary read on a new connection. No server can refuse one and serve the other, so the read has to name its snapshot.
+The only fix is to require `SNAPSHOT position` from [every client](named-snapshots.md). That refuses every correct program that uses a snapshot as 0.5.0 documents it for `redis-cli` and plain sockets, so it is a change of the interface for a release that may break them.
+Recognizing the client by its address fails behind a proxy, and with several connections from one host.
+
+## A duplicate with the same store URL erases the log
+
+The duplicate's primary reads the same URL, root and objects as the original's successor would, so it needs evidence from outside the bucket's contents.
+
+| Evidence | Verdict |
+| --- | --- |
+| `Last-Modified` of a permanent object, in the generation's tag | It would detect `mc mirror`, but no clone of a disk. It also changes when the original is restored or encrypted in place. `fstore repair` chooses the generation by that tag, and would then ignore acknowledged writes. |
+| A store's own header, such as MinIO's deployment id | It is cloned with the disk, and S3 has none. |
+| A configured identity | It is cloned with the configuration, which is why the duplicate has the same URL. |
+| [Never delete another term's generation](bug-duplicate-erases-generation.md) | Each takeover leaks one, with rows that a purge must erase. |
+
+## A deposed primary commits after two ignored conditions
+
+Its segment has replaced the seal, and its root the successor's. The successor's first segment is the third fence, and the primary reads it before each commit. If that is not stored yet, the bucket equals one
+in which nobody has taken over, so the primary cannot refuse. The successor acknowledges nothing then either, but it has already decided where the log ends. A fix has to be in the successor: it would read the sealed slot again
+after its first segment, and abandon its term if that is no seal. But readers take that first segment for a seal, so abandoning needs a stored object that revokes it. That is a new stored format.
+
+The same state explains why a follower can show the deposed primary's write after one ignored condition: it equals a candidate that died before its seal, whose predecessor's write may be acknowledged.
+
+## A start without acknowledged writes on a full store
+
+The late update has removed the root, the loss has removed the manifests, and the collector has removed the log. No object is left that is later than the old root, and a full store accepts no new one.
+[Two attempts](root-check-and-repair.md) narrowed this. The last option is to keep the newest segments on a full store too. They can be the only space left to free, so a rare triple fault would be traded for a store that never recovers.
+
+## Rows outlive their deadline while clocks disagree
+
+A primary with a fast wall clock gets the same readings as one whose store is behind by as much. Expiring by the later clock loses live rows in one case, and expiring by the earlier one keeps due rows in the other.
+Only a third clock or stored state separates them, and [both were rejected](log-clock-range.md). Storing both clocks would repair durations, but needs a new field in every deadline or log record, and leaves absolute deadlines as they are.
+
+## Usage is lost when a node stops
+
+After a crash, exact counts need a durable write for each read. After SIGTERM, a node could store its counters, which needs a new kind of object with its own collection and erasure, since it has the names of tenants.
+A follower with read-only credentials could not write it. Until then, run `fstore usage --state` during `--drain-period`, after the load balancer has removed the node.
+
+Both nodes have answered a hedged read, and neither knows which reply the router used. The router could report the discarded ones, but its counters end with its process too, so the sum could then decrease.
