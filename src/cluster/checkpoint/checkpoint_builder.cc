@@ -22,13 +22,12 @@ constexpr size_t kReleasedSubtreeDivisor = 32;
 constexpr size_t kMaxUnreleasedSubtreeCount = size_t{1} << 21;
 // Extends the timeout of a fetch, for all fetches that share the link.
 constexpr Duration kReadTimeoutPerMiB = 500ms;
-// In units of a pack: the pages that all tables together fetch at a time, the base pages that one merge may read, and
-// those that all merges may read out of proportion to their rows.
-constexpr size_t kFetchBudgetPackCount = 8;
+// In units of a pack: the base pages that one merge may read.
 constexpr size_t kMaxMergePackCount = 4;
-constexpr size_t kMergeBudgetPackCount = 8;
-// Bounds the memory of the pages that are built but not yet in a pack.
-constexpr size_t kPendingFlushesPerWorker = 8;
+// Also in packs: the pages that are built but not yet in one.
+constexpr size_t kMaxStagedPackCount = 4;
+// A checkpoint is late while it is this far behind its pacing.
+constexpr Duration kMaxPacingDelay = 50ms;
 // Of each table, for PackGroup::kMediumLived.
 constexpr size_t kOldRunCount = 2;
 
@@ -99,23 +98,28 @@ class CheckpointBuilder::TableWriter {
         sink_(builder, table, loader_),
         reservation_(builder.fetch_budget_) {}
 
-  Task<> add_rows(TableDescriptor& descriptor) {
+  Task<> add_rows(TableDescriptor& descriptor, bool is_late) {
     const auto run_count = static_cast<uint32_t>(descriptor.runs.size());
     const auto flush = std::make_shared<TableFlush>(
         builder_.flush_inputs_, table_, descriptor,
         builder_.backlog_ != nullptr ? builder_.backlog_->get_reserved_run_count(table_) : 0, builder_.context_.fetcher,
         builder_.packs_.create_staged_pages());
+    if (is_late) flush->defer_merge();
     // One damaged page neither stops the checkpoints of the whole database nor lets the runs of its table accumulate:
     // the runs from the newest unreadable one on are left as they are.
-    while (!co_await try_stage_pages(flush)) {
+    while (true) {
+      Future<bool> is_staged = builder_.flush_queue_.submit_flush(flush);
+      if (co_await is_staged) break;
       if (co_await fetch_inputs(flush->get_loader())) continue;
       record_rare_branch("run written because a page is unreadable");
       flush->reserve_next_run();
     }
+    co_await builder_.packs_.wait_for_capacity();
     sink_.set_source_runs({static_cast<uint32_t>(flush->get_reserved_run_count()), run_count});
     sink_.set_writes_new_run(flush->get_kept_run_count() >= kOldRunCount);
     descriptor = flush->install_pages(sink_);
     sink_.set_writes_new_run(false);
+    builder_.flush_queue_.release_staged_bytes(*flush);
   }
 
   void install_merge_steps(TableDescriptor& descriptor, MergeBacklog& backlog) {
@@ -128,14 +132,16 @@ class CheckpointBuilder::TableWriter {
     }
   }
 
-  Task<> relocate_pages(TableDescriptor& descriptor, const RelocatedPages& pages) {
+  Task<> relocate_pages(TableDescriptor& descriptor, RelocatedPages pages) {
     sink_.begin_relocation();
-    TableRelocation relocation(descriptor, pages, loader_);
+    TableRelocation relocation(descriptor, std::move(pages), builder_.context_.fetcher, loader_,
+                               builder_.packs_.get_pack_bytes());
     while (!relocation.load_inputs()) {
-      if (!co_await fetch_inputs(loader_)) co_return;
+      if (!co_await fetch_inputs(relocation.get_search_loader())) co_return;
     }
     co_await builder_.packs_.wait_for_capacity();
     descriptor = relocation.write_pages(sink_);
+    if (builder_.backlog_ != nullptr) builder_.backlog_->note_moves(table_, relocation.get_moves());
   }
 
   void append_page_lists(std::vector<TablePages>& tables) {
@@ -144,15 +150,6 @@ class CheckpointBuilder::TableWriter {
   }
 
  private:
-  Task<bool> try_stage_pages(std::shared_ptr<TableFlush> flush) {
-    ++builder_.pending_flush_count_;
-    Future<bool> result = builder_.workers_.submit_computation([flush] { return flush->try_stage_pages(); });
-    const bool is_staged = co_await result;
-    --builder_.pending_flush_count_;
-    builder_.flush_returned_.notify_all();
-    co_return is_staged;
-  }
-
   // Returns false if a page is unreadable.
   Task<bool> fetch_inputs(PageLoader& loader) {
     const auto is_failing = [&](const PageReference& page) { return builder_.is_pack_failing(page.pack); };
@@ -182,15 +179,15 @@ CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const Tab
                    .leases = catalog.leases,
                    .log_time_ms = catalog.log_time_ms},
       packs_(packs),
-      flush_inputs_(
-          std::make_shared<FlushInputs>(std::move(memtables), layout, kMaxMergePackCount * packs.get_pack_bytes(),
-                                        static_cast<int64_t>(kMergeBudgetPackCount * packs.get_pack_bytes()))),
+      flush_inputs_(std::make_shared<FlushInputs>(
+          std::move(memtables), layout, kMaxMergePackCount * packs.get_pack_bytes(),
+          background.backlog != nullptr ? background.backlog->get_flush_budget_bytes() : 0)),
       sparse_packs_(std::move(sparse_packs)),
       backlog_(background.backlog),
       reader_(background.reader),
       recount_(background.recount),
       fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
-      workers_(context.workers.flush),
+      flush_queue_(context.workers.flush, kMaxStagedPackCount * packs.get_pack_bytes()),
       page_list_{layout} {}
 
 absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
@@ -222,17 +219,17 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
   tasks.spawn(release_dropped_subtrees());
   const auto tables = list_affected_tables(flush_inputs_->memtables, sparse_packs_, backlog_);
   Pacer pacer(tables.size(), pacing_period);
+  TimePoint due_time = get_current_time();
   for (const TableId table : tables) {
+    due_time += pacing_period / static_cast<int64_t>(tables.size());
     if (pacer.count_step()) co_await pacer.end_slice();
     if (!catalog_.tables.contains(table)) continue;
     co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
-    while (pending_flush_count_ >= kPendingFlushesPerWorker * workers_.get_worker_count()) {
-      co_await flush_returned_.wait();
-    }
     co_await packs_.wait_for_capacity();
-    tasks.spawn(write_table(table));
+    tasks.spawn(write_table(table, get_current_time() > due_time + kMaxPacingDelay));
   }
   co_await tasks.join();
+  if (backlog_ != nullptr) backlog_->add_flush_input_bytes(flush_inputs_->merge_input_bytes);
   co_return Output{extract_manifest(), std::move(page_list_), old_pack_usages_, has_release_failed_};
 }
 
@@ -274,18 +271,14 @@ PageLoader CheckpointBuilder::take_loader(TableId table) {
   return entry ? std::move(entry.mapped()) : PageLoader(context_.fetcher, PageLoader::Mode::kBackground);
 }
 
-Task<> CheckpointBuilder::write_table(TableId table) {
+Task<> CheckpointBuilder::write_table(TableId table, bool is_late) {
   TableWriter writer(*this, table);
   TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
-  const auto relocated_pages = sparse_packs_.pages.find(table);
-  const bool has_relocated_pages = relocated_pages != sparse_packs_.pages.end();
-  co_await writer.add_rows(descriptor);
-  if (backlog_ != nullptr) {
-    // A staged step refers to the pages of its trees where they are, so it is installed before they move.
-    if (has_relocated_pages) co_await backlog_->suspend_table(table);
-    writer.install_merge_steps(descriptor, *backlog_);
+  co_await writer.add_rows(descriptor, is_late);
+  if (backlog_ != nullptr) writer.install_merge_steps(descriptor, *backlog_);
+  if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
+    co_await writer.relocate_pages(descriptor, std::move(pages->second));
   }
-  if (has_relocated_pages) co_await writer.relocate_pages(descriptor, relocated_pages->second);
 
   if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
     stored = std::move(descriptor);

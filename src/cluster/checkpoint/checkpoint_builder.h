@@ -9,6 +9,7 @@
 #include "cache/fetch/page_loader.h"
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/fetch_budget.h"
+#include "cluster/checkpoint/flush_queue.h"
 #include "cluster/checkpoint/merge_backlog.h"
 #include "cluster/checkpoint/pack_recount.h"
 #include "cluster/checkpoint/pack_writer.h"
@@ -55,7 +56,7 @@ class CheckpointBuilder {
 
   void apply_schema_changes(const Memtable& memtable);
   PageLoader take_loader(TableId table);
-  Task<> write_table(TableId table);
+  Task<> write_table(TableId table, bool is_late);
   // Returns false if a page is damaged, or is not delivered in time.
   Task<bool> fetch_missing_pages(PageLoader& loader);
   [[nodiscard]] bool is_pack_failing(PackId pack) const { return reader_ != nullptr && reader_->is_pack_failing(pack); }
@@ -76,9 +77,7 @@ class CheckpointBuilder {
   BackgroundReader* reader_;
   PackRecount* recount_;
   FetchBudget fetch_budget_;
-  WorkerPool workers_;
-  size_t pending_flush_count_ = 0;  // Submitted to the workers.
-  Signal flush_returned_;
+  FlushQueue flush_queue_;
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;

@@ -13,6 +13,9 @@ namespace fstore {
 // covers the table's working memory, and keeps its manifest entry to an eighth of such a budget.
 inline constexpr size_t kMinTableWorkBytes = 4 * kKiB;
 
+// In packs: the pages that all tables of a checkpoint, or of a batch of sparse packs, fetch at a time.
+inline constexpr size_t kFetchBudgetPackCount = 8;
+
 // While merges are overdue, their steps wait no longer than this for a checkpoint with log.
 inline constexpr Duration kMaxMergeStepDelay = 1s;
 

@@ -220,26 +220,33 @@ Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<SparsePack> packs)
       std::max(kMinRewrittenPackCount, options_.max_rewritten_pack_count) * options_.pack_bytes;
   SparsePacks sparse_packs =
       co_await read_sparse_packs(context_, reader_, tables_, std::move(packs), max_plain_bytes, unreadable_packs_);
+  FetchBudget budget(kFetchBudgetPackCount * options_.pack_bytes);
   TaskGroup tasks;
   Pacer pacer(sparse_packs.pages.size(), {});
   for (const auto& [table, pages] : sparse_packs.pages) {
     if (pacer.count_step()) co_await pacer.end_slice();
     co_await tasks.wait_for_task_count(kMaxLoadingTableCount - 1);
-    tasks.spawn(load_ancestors(table, sparse_packs));
+    tasks.spawn(load_ancestors(table, sparse_packs, budget));
   }
   co_await tasks.join();
+  std::erase_if(sparse_packs.pages, [](const auto& entry) { return entry.second.pages.empty(); });
   co_return sparse_packs;
 }
 
-Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
+Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs, FetchBudget& budget) {
   std::optional<CatalogEntry> entry = tables_.find_entry(table);
   if (!entry) co_return;
-  PageLoader& loader =
-      sparse_packs.loaders.try_emplace(table, context_.fetcher, PageLoader::Mode::kBackground).first->second;
-  TableRelocation relocation(std::move(entry->descriptor), sparse_packs.pages.at(table), loader);
+  PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
+  RelocatedPages& pages = sparse_packs.pages.at(table);
+  TableRelocation relocation(std::move(entry->descriptor), pages, context_.fetcher, loader, options_.pack_bytes);
+  FetchBudget::Reservation reservation(budget);
   while (!relocation.load_inputs()) {
-    if (!co_await reader_.fetch_missing_pages(loader)) co_return;
+    PageLoader& search_loader = relocation.get_search_loader();
+    co_await reservation.reserve_bytes(search_loader.get_missing_bytes());
+    if (!co_await reader_.fetch_missing_pages(search_loader)) co_return;
   }
+  pages = relocation.take_live_pages();
+  if (!pages.pages.empty()) sparse_packs.loaders.emplace(table, std::move(loader));
 }
 
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector,
@@ -281,6 +288,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   }
   if (!had_log_ && output.manifest.packs.empty() && (is_reclaiming_ || !purge_.needs_checkpoint())) {
     record_rare_branch("checkpoint omitted because it reclaims nothing");
+    update_background_work(output);
     catalog_.checkpoint = root_.root.checkpoint;
     if (!is_part_of_one_pack) is_reclaiming_ = false;  // Otherwise its live pages are in a later batch.
     co_return Status();
@@ -309,6 +317,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   TaskGroup uploads;
   start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
   start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
+  update_background_work(output);  // It overlaps with the uploads.
 
   const size_t retained_count =
       std::max(std::min(options_.min_retained_manifest_count, root.checkpoint.id - purge_.get_min_retained_id() + 1),
@@ -351,11 +360,14 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(CheckpointBuilder
   pack_selector_->replace_packs(output.old_pack_usages, output.manifest.packs);
   // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
   co_await packs_.flush_packs();
-  // Background reads follow these descriptors, so their pages must be durable.
+  co_return output;
+}
+
+// Background reads follow the new descriptors, so their pages must be durable.
+void Checkpointer::update_background_work(const CheckpointBuilder::Output& output) {
   update_tables(output.manifest);
   update_backlog(output.manifest);
   recount_.note_checkpoint(catalog_, tables_, output.has_release_failed);
-  co_return output;
 }
 
 // Returns false if the store stays full for so long that the collector cannot have more space to free.

@@ -48,11 +48,12 @@ class Checkpointer {
   // `current_batch` is that of the checkpoint that is about to be built.
   void start_reading_sparse_packs(const SparsePacks& current_batch = {});
   Task<SparsePacks> load_sparse_packs(std::vector<SparsePack> packs);
-  Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
+  Task<> load_ancestors(TableId table, SparsePacks& sparse_packs, FetchBudget& budget);
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector, HistoryKeeper& history);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   std::unique_ptr<CheckpointBuilder> create_builder(Memtables memtables, SparsePacks sparse_packs);
   Task<CheckpointBuilder::Output> build_checkpoint(CheckpointBuilder& builder);
+  void update_background_work(const CheckpointBuilder::Output& output);
   Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built) const;
   void abandon_checkpoint(CheckpointBuilder& builder, PackId first_pack, GarbageCollector& collector);
   [[nodiscard]] bool is_full_catalog_due() const;

@@ -22,6 +22,12 @@ bool should_cache_pages(const PageCache& cache, size_t byte_count) {
   return byte_count <= std::max(kMaxCachedStepBytes, cache.get_free_bytes());
 }
 
+MergeTrees apply_moves(MergeTrees trees, const PageMoves& moves) {
+  trees.target.root.page = moves.find_current_page(trees.target.root.page);
+  for (Tree& source : trees.sources) source.root.page = moves.find_current_page(source.root.page);
+  return trees;
+}
+
 }  // namespace
 
 // It owns its data, so it can run on a worker.
@@ -122,6 +128,7 @@ void Compactor::update_table(TableId table, const TableDescriptor& descriptor) {
     // Relocation changes the root of a run, but not its totals.
     FSTORE_CHECK(std::ranges::equal(trees.sources, compaction.trees.sources, {}, &Tree::byte_count, &Tree::byte_count));
     compaction.trees = std::move(trees);
+    if (compaction.state != State::kBuilding && compaction.state != State::kStaged) compaction.moves = {};
   }
 }
 
@@ -144,8 +151,6 @@ void Compactor::add_allowance(TableId table, uint64_t byte_count, uint64_t max_b
 }
 
 void Compactor::resume_compactions() {
-  suspended_tables_.clear();
-  resumed_.notify_all();
   for (auto& [table, compactions] : tables_) {
     for (Compaction& compaction : compactions) {
       if (compaction.state == State::kIdle) enqueue_step(table, compaction);
@@ -153,14 +158,10 @@ void Compactor::resume_compactions() {
   }
 }
 
-Task<> Compactor::suspend_table(TableId table) {
+void Compactor::note_moves(TableId table, const PageMoves& moves) {
   const auto entry = tables_.find(table);
-  if (entry == tables_.end()) co_return;
-  suspended_tables_.insert(table);
-  while (std::ranges::count(entry->second, State::kBuilding, &Compaction::state) > 0) {
-    record_rare_branch("relocation waits for a merge step");
-    co_await step_built_.wait();
-  }
+  if (entry == tables_.end()) return;
+  for (Compaction& compaction : entry->second) compaction.moves.add_moves(moves);
 }
 
 std::optional<RunRange> Compactor::install_step(TableId table, TableDescriptor& descriptor, PackSink& sink) {
@@ -175,9 +176,13 @@ std::optional<RunRange> Compactor::install_step(TableId table, TableDescriptor& 
   const RunRange runs = compaction->source_runs;
   compaction->state = State::kIdle;
   set_reserved_bytes(*compaction, 0);
-  // The checkpoints of a full store relocate pages without installing steps. The step is then repeated.
-  if (step->old_trees != MergeTrees::select_trees(descriptor, runs)) return install_step(table, descriptor, sink);
+  PageMoves moves = std::exchange(compaction->moves, {});
+  const MergeTrees moved_trees = apply_moves(step->old_trees, moves);
+  // The checkpoints of a full store relocate pages without note_moves(). The step is then repeated.
+  if (moved_trees != MergeTrees::select_trees(descriptor, runs)) return install_step(table, descriptor, sink);
+  if (moved_trees != step->old_trees) record_rare_branch("merge step installed after a relocation");
 
+  step->pages.set_moves(std::move(moves));
   step->pages.install_pages(sink);
   step->pages.resolve_root(step->new_trees.target);
   step->new_trees.replace_trees(descriptor, runs);
@@ -247,11 +252,12 @@ Task<> Compactor::run_step(TableId table, Compaction& compaction, size_t max_byt
   set_reserved_bytes(compaction,
                      std::max(kMinTableWorkBytes, std::min(max_bytes, estimate_pending_bytes(compaction).all_steps)));
   const TimePoint deadline = get_current_time() + kInputReadTimeout;
-  for (Backoff backoff; !co_await try_build_step(table, compaction, step);) {
+  for (Backoff backoff; !co_await try_build_step(compaction, step);) {
     const bool caches_inputs = should_cache_pages(step->cache, step->loader.get_missing_bytes());
     const Status status =
         co_await reader_.fetch_missing_pages(step->loader, caches_inputs ? Admission::kProbation : Admission::kNone);
-    if (status) continue;
+    // While the step waited for its worker, the packs of its trees may have been emptied and deleted.
+    if (status || (has_error_code(status, ErrorCode::kNotFound) && step->old_trees != compaction.trees)) continue;
     context_.errors.report_error("reading the inputs of a merge", status.error());
     const bool is_transient = is_transient_read_error(status.error());
     if (is_transient && !compaction.retry_step_bytes && get_current_time() < deadline) {
@@ -274,21 +280,12 @@ Task<> Compactor::run_step(TableId table, Compaction& compaction, size_t max_byt
   compaction.state = State::kStaged;
 }
 
-// The step waits for its worker here, so that suspend_table() waits only for those that are running.
-Task<bool> Compactor::try_build_step(TableId table, Compaction& compaction, std::shared_ptr<Step> step) {
-  const RequestContext request{.priority = Priority::kBackground};
-  Result<FairSemaphore::Permit> permit;
-  do {
-    permit = FairSemaphore::Permit();
-    while (suspended_tables_.contains(table)) co_await resumed_.wait();
-    permit = co_await idle_workers_.acquire_permit(request);
-  } while (suspended_tables_.contains(table));
+Task<bool> Compactor::try_build_step(Compaction& compaction, std::shared_ptr<Step> step) {
   step->old_trees = compaction.trees;
   compaction.state = State::kBuilding;
   Future<bool> result = workers_.submit_computation([step] { return step->try_stage_pages(); });
   const bool is_staged = co_await result;
   compaction.state = State::kLoading;
-  step_built_.notify_all();
   co_return is_staged;
 }
 

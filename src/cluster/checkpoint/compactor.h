@@ -4,9 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 
-#include "admission/fair_semaphore.h"
 #include "cluster/checkpoint/background_reader.h"
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/pack_writer.h"
@@ -17,7 +15,7 @@ namespace fstore {
 
 // Runs compactions beside the checkpoints. A compaction merges consecutive runs into the next older tree, in steps.
 // A step loads its inputs and builds its pages on a worker, within a memory budget. A checkpoint installs the steps
-// that are staged by then, and waits for no read. See journal/compaction.md.
+// that are staged by then, and waits for none. See journal/compaction.md.
 //
 // A table may have several compactions, on different trees. Apart from their steps, only relocation changes those
 // trees.
@@ -62,9 +60,8 @@ class Compactor {
   // Follows the updates of a checkpoint.
   void resume_compactions();
 
-  // For a checkpoint that relocates pages of `table`. It resumes when no worker builds a step of the table, and none
-  // starts to before resume_compactions().
-  Task<> suspend_table(TableId table);
+  // For a checkpoint that has relocated pages of `table`. A step that is being built still refers to the old pages.
+  void note_moves(TableId table, const PageMoves& moves);
   // Applies one staged step to `descriptor`, and returns its source runs. Empty if there is none. The newest runs go
   // first, so the results of consecutive calls all refer to the first `descriptor`.
   std::optional<RunRange> install_step(TableId table, TableDescriptor& descriptor, PackSink& sink);
@@ -75,6 +72,7 @@ class Compactor {
   struct Compaction {
     RunRange source_runs;
     MergeTrees trees;
+    PageMoves moves;  // At least those since `trees`, or since the trees of the step that is being built or staged.
     MergeProgress progress;
     State state = State::kIdle;
     size_t reserved_bytes = 0;
@@ -90,22 +88,18 @@ class Compactor {
   void set_reserved_bytes(Compaction& compaction, size_t byte_count);
   Task<> start_steps();
   Task<> run_step(TableId table, Compaction& compaction, size_t max_bytes);
-  Task<bool> try_build_step(TableId table, Compaction& compaction, std::shared_ptr<Step> step);
+  Task<bool> try_build_step(Compaction& compaction, std::shared_ptr<Step> step);
 
   CheckpointContext context_;
   const CheckpointOptions& options_;
   BackgroundReader& reader_;
   const PackWriter& packs_;
   WorkerPool workers_;
-  FairSemaphore idle_workers_{"a compaction thread", workers_.get_worker_count()};
   Signal queue_changed_;  // Or the reserved bytes.
-  Signal step_built_;
-  Signal resumed_;
   // Merges of runs go first: they are short, and bound the runs that reads visit. Both may name tables that have no
   // queued step any more.
   std::deque<TableId> run_queue_;
   std::deque<TableId> base_queue_;
-  std::set<TableId> suspended_tables_;
   std::map<TableId, uint64_t> allowances_;
   size_t reserved_bytes_ = 0;
   uint64_t input_bytes_ = 0;

@@ -66,10 +66,15 @@ void MergeBacklog::refill_rate_budget() {
   const uint64_t input_bytes = compactor_.get_input_bytes();
   const uint64_t new_input_bytes = input_bytes - std::exchange(charged_input_bytes_, input_bytes);
   const double max_bytes = kRateBudgetIntervalCount * interval_bytes;
+  const auto used_bytes = static_cast<double>(new_input_bytes + std::exchange(flush_input_bytes_, 0));
   rate_budget_bytes_ =
-      std::clamp(rate_budget_bytes_ + interval_count * interval_bytes - static_cast<double>(new_input_bytes),
-                 -max_bytes, max_bytes);
+      std::clamp(rate_budget_bytes_ + interval_count * interval_bytes - used_bytes, -max_bytes, max_bytes);
   context_.engine.get_background_times().merges.add_input_bytes(new_input_bytes);
+}
+
+int64_t MergeBacklog::get_flush_budget_bytes() const {
+  const auto max_bytes = static_cast<int64_t>(options_.get_eager_merge_bytes());
+  return options_.merges_eagerly ? max_bytes : std::min(static_cast<int64_t>(rate_budget_bytes_), max_bytes);
 }
 
 // A compaction reserves its runs, so it starts only when its first step can follow soon.

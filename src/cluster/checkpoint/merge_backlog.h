@@ -11,7 +11,7 @@ namespace fstore {
 // The tables that have runs to merge. It starts their compactions, and limits the writes to those that fall behind.
 //
 // Reads are cheapest without runs, but merging a few scattered rows rewrites a leaf for each. So a merge into the base
-// that is overdue but not urgent starts only while all compactions together read less than a fixed rate. Under heavier
+// that is overdue but not urgent starts only while all merges together read less than a fixed rate. Under heavier
 // writes the runs grow, which makes each merge denser, and afterwards they are merged at that rate.
 // See journal/compaction.md.
 class MergeBacklog {
@@ -43,11 +43,14 @@ class MergeBacklog {
   // Also publishes the statistics of the backlog.
   [[nodiscard]] WriteCredits::ByteCounts compute_credits() const;
 
-  // These three are for the builder of a checkpoint. See Compactor.
+  // The rest is for the builder of a checkpoint. See Compactor.
   [[nodiscard]] uint32_t get_reserved_run_count(TableId table) const {
     return compactor_.get_table_state(table).reserved_run_count;
   }
-  Task<> suspend_table(TableId table) { return compactor_.suspend_table(table); }
+  // What its flushes may read for merges that could wait. It then reports what all of their merges have read.
+  [[nodiscard]] int64_t get_flush_budget_bytes() const;
+  void add_flush_input_bytes(uint64_t byte_count) { flush_input_bytes_ += byte_count; }
+  void note_moves(TableId table, const PageMoves& moves) { compactor_.note_moves(table, moves); }
   std::optional<RunRange> install_step(TableId table, TableDescriptor& descriptor, PackSink& sink);
 
  private:
@@ -67,10 +70,11 @@ class MergeBacklog {
   uint64_t next_serial_ = 0;
   // An upper bound of the oldest runs that hold rows to be merged: a run that absorbs one of them takes its index.
   std::map<TableId, size_t> forced_run_counts_;
-  // A token bucket, from which all compactions take their inputs.
+  // A token bucket, from which all merges take their inputs.
   double rate_budget_bytes_ = 0;
   TimePoint refill_time_ = kDistantPast;
-  uint64_t charged_input_bytes_ = 0;
+  uint64_t charged_input_bytes_ = 0;  // Of the compactions.
+  uint64_t flush_input_bytes_ = 0;    // Not charged yet.
 };
 
 }  // namespace fstore

@@ -69,7 +69,7 @@ void take_pages(BatchState& state, const CatalogTables& tables) {
       continue;
     }
     const bool is_new_table = !taken_pages.contains(table) && !output.pages.contains(table);
-    const size_t retained_bytes = taken_pages[table].add_page(reference.key, *page);
+    const size_t retained_bytes = taken_pages[table].add_page(reference, *page);
     const size_t cost_bytes =
         std::max({page->size(), kRetainedBytesFactor * retained_bytes, is_new_table ? kMinTableWorkBytes : 0});
     remaining_bytes -= std::min(remaining_bytes, cost_bytes);

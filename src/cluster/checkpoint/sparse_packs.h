@@ -34,7 +34,7 @@ struct SparsePack {
 // The batch of one checkpoint.
 struct SparsePacks {
   std::map<PackId, SparsePack> packs;
-  std::map<TableId, RelocatedPages> pages;  // Live or not.
+  std::map<TableId, RelocatedPages> pages;  // Once a table has been searched, only its live ones.
   std::map<TableId, PageLoader> loaders;    // They pin the pages on the paths to those, as far as they were loaded.
   std::vector<SparsePack> remainder;        // For the next batch. The first one may be in `packs` too.
 

@@ -43,7 +43,7 @@ void StagedPages::finish_pages() {
 }
 
 void StagedPages::install_pages(PackSink& sink) {
-  for (const PageReference& reference : released_pages_) sink.release_page(reference);
+  for (const PageReference& reference : released_pages_) sink.release_page(moves_.find_current_page(reference));
   for (Page& page : pages_) {
     std::string bytes = std::move(page.bytes);
     if (page.is_leaf) {
@@ -59,7 +59,7 @@ void StagedPages::install_pages(PackSink& sink) {
 }
 
 PageReference StagedPages::resolve_reference(const PageReference& reference) const {
-  return reference.pack == kStagedPack ? pages_.at(reference.offset).reference : reference;
+  return reference.pack == kStagedPack ? pages_.at(reference.offset).reference : moves_.find_current_page(reference);
 }
 
 }  // namespace fstore

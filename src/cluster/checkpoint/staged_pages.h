@@ -45,6 +45,8 @@ class StagedPages final : public PageSink {
   // The memory that the pages take.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
+  // Called before the installation, if the trees that the pages were built from have been relocated since.
+  void set_moves(PageMoves moves) { moves_ = std::move(moves); }
   // Called once, by the checkpoint.
   void install_pages(PackSink& sink);
   // Afterwards, replaces a provisional root of `tree`.
@@ -67,6 +69,7 @@ class StagedPages final : public PageSink {
   PageCache::Admission admission_ = PageCache::Admission::kNone;
   std::vector<Page> pages_;  // Children precede their parents.
   std::vector<PageReference> released_pages_;
+  PageMoves moves_;
   size_t byte_count_ = 0;
   std::string compression_buffer_;
 };

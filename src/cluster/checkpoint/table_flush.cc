@@ -58,12 +58,16 @@ bool TableFlush::try_merge_rows() {
   // Large runs are not read again in every checkpoint.
   const bool has_large_runs =
       run_bytes > kProportionalInputFactor * (update.get_new_row_bytes() + layout.merge_threshold_bytes);
-  if (has_large_runs || !update.load_inputs(std::min(proportional_bytes + budget_bytes, inputs_->max_merge_bytes))) {
+  const size_t late_bytes = kProportionalInputFactor * update.get_new_row_bytes();
+  const size_t max_bytes = defers_merge_ ? late_bytes : proportional_bytes + budget_bytes;
+  if (has_large_runs || (defers_merge_ && run_bytes > late_bytes) ||
+      !update.load_inputs(std::min(max_bytes, inputs_->max_merge_bytes))) {
     record_rare_branch("merge deferred");
     return false;
   }
   inputs_->merge_budget_bytes -=
       static_cast<int64_t>(std::max(update.get_base_input_bytes(), proportional_bytes) - proportional_bytes);
+  inputs_->merge_input_bytes += update.get_base_input_bytes() + run_bytes;
   descriptor_ = update.write_pages(pages_);
   return true;
 }

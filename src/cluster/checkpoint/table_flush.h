@@ -24,6 +24,7 @@ struct FlushInputs {
   size_t max_merge_bytes;  // Of the base pages that one merge may read.
   // What all merges may still read out of proportion to their rows. Concurrent ones can make it negative.
   std::atomic<int64_t> merge_budget_bytes;
+  std::atomic<uint64_t> merge_input_bytes = 0;  // Of all merges so far.
 };
 
 // Builds the pages for the new rows that one table has in a checkpoint. It owns its data, so it can run on a worker.
@@ -34,6 +35,8 @@ class TableFlush {
   TableFlush(std::shared_ptr<FlushInputs> inputs, TableId table, TableDescriptor descriptor, size_t reserved_run_count,
              PageFetcher& fetcher, StagedPages pages);
 
+  // For a late checkpoint: a merge that reads far more than the new rows is left to a compaction.
+  void defer_merge() { defers_merge_ = true; }
   // Returns false while pages are missing from get_loader().
   bool try_stage_pages();
   PageLoader& get_loader() { return loader_; }
@@ -43,6 +46,7 @@ class TableFlush {
   // These follow a call of try_stage_pages() that returned true.
   [[nodiscard]] size_t get_reserved_run_count() const { return reserved_run_count_; }
   [[nodiscard]] size_t get_kept_run_count() const { return kept_run_count_; }
+  [[nodiscard]] size_t get_staged_bytes() const { return pages_.get_byte_count(); }
   // Returns the table's new descriptor.
   TableDescriptor install_pages(PackSink& sink);
 
@@ -54,6 +58,7 @@ class TableFlush {
   TableDescriptor descriptor_;
   size_t reserved_run_count_;
   size_t kept_run_count_ = 0;
+  bool defers_merge_ = false;
   PageFetcher& fetcher_;
   PageLoader loader_;
   StagedPages pages_;

@@ -105,6 +105,29 @@ TEST_F(CompactionTest, CheckpointsDoNotWaitForCompactionsAndReportTheBacklog) {
   EXPECT_EQ(get_backlog().limited_table_count, 0);
 }
 
+TEST_F(CompactionTest, RelocationNeitherWaitsForAStepNorDiscardsIt) {
+  constexpr int kPauseSecondCount = 5;
+  options_.node.memory_cache_bytes = 64 * kMiB;  // A step that misses no page is built with its first trees.
+  CheckpointOptions& checkpoint = options_.node.primary.checkpoint;
+  checkpoint.layout.page_bytes = 1024;
+  checkpoint.merges_eagerly = true;
+  start_with_table();
+  for (int round = 0; round < 20; ++round) {
+    write_scattered_rows(5);
+    get_node(0).pause_executor(ExecutorRole::kCompaction);
+    const uint64_t first_checkpoint_id = read_stored_root().checkpoint.id;
+    write_scattered_rows(kPauseSecondCount);
+    ASSERT_GE(read_stored_root().checkpoint.id - first_checkpoint_id, kPauseSecondCount - 1) << "round " << round;
+    get_node(0).resume_executor(ExecutorRole::kCompaction);
+  }
+  EXPECT_GT(get_branch_count("merge step installed after a relocation"), 0);
+  wait_for_collection();
+  restart_node(1);
+  expect_model_rows(1);
+  commit_write({"TABLE.DROP", "t"});
+  EXPECT_TRUE(run_until([&] { return list_keys("packs/").empty(); }, 20 * kRetention));
+}
+
 TEST_F(CompactionTest, SuccessorFinishesCompactionsAndLeavesNoPack) {
   start_with_table();
   write_scattered_rows(50);

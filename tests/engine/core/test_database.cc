@@ -65,12 +65,12 @@ void TestDatabase::commit_segment(bool ends_with_cut) {
   ASSERT_TRUE(primary_.apply_segment(segments_.back()));
 }
 
-void TestDatabase::write_checkpoint() {
+void TestDatabase::write_checkpoint(const CheckpointWorkers& workers) {
   commit_segment(true);
   const auto snapshot = primary_.get_snapshot();
   Catalog catalog = get_catalog();
-  CheckpointBuilder builder({pages.store, errors_, roots_, primary_fetcher_, primary_}, {.page_bytes = 128}, catalog,
-                            packs_, snapshot->get_frozen_memtables(0, UINT64_MAX), {});
+  CheckpointBuilder builder({pages.store, errors_, roots_, primary_fetcher_, primary_, workers}, {.page_bytes = 128},
+                            catalog, packs_, snapshot->get_frozen_memtables(0, UINT64_MAX), {});
   manifests_.push_back(pages.scheduler.run_task(pages.executor, builder.build_checkpoint()).manifest);
   pages.scheduler.run_task(pages.executor, packs_.flush_packs());
   ASSERT_TRUE(primary_.commit_adoption(AdoptionPlan::prepare(*snapshot, catalog)));

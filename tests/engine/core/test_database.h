@@ -43,7 +43,7 @@ class TestDatabase {
   // Finishes the open record and appends a segment to the log. The follower does not apply it yet.
   void commit_segment(bool ends_with_cut = false);
   // Commits a segment that ends with a cut, and writes a checkpoint there.
-  void write_checkpoint();
+  void write_checkpoint(const CheckpointWorkers& workers = {});
 
   [[nodiscard]] const DatabaseModel& get_model() const { return model_; }
   [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }

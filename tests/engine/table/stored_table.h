@@ -95,9 +95,11 @@ struct StoredTable {
         pages.scheduler.wait_for_future(pages.fetcher.fetch_pages(sink.pack_pages[pack], Priority::kBackground));
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
     RelocatedPages relocated;
-    for (const PagePointer& page : fetched.value()) relocated.add_page(page->get_key(), page->get_bytes());
-    TableRelocation relocation(descriptor, relocated, loader);
-    pages.repeat_with_fetches(loader, [&] { return relocation.load_inputs(); });
+    for (size_t index = 0; index < fetched.value().size(); ++index) {
+      relocated.add_page(sink.pack_pages[pack][index], (*fetched)[index]->get_bytes());
+    }
+    TableRelocation relocation(descriptor, relocated, pages.fetcher, loader, /*max_range_bytes=*/4 * layout.page_bytes);
+    pages.repeat_with_fetches(relocation.get_search_loader(), [&] { return relocation.load_inputs(); });
     descriptor = relocation.write_pages(sink);
     sink.finish_pack();
     sink.pack_pages.erase(pack);

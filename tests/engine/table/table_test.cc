@@ -135,6 +135,40 @@ TEST_P(TableModelTest, MatchesModelThroughStepsOfAnyConsecutiveRuns) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 24U));
 
+TEST(TableRelocationTest, SearchPinsOnlyPathsToLivePagesAndOneKeyRange) {
+  constexpr size_t kRangeBytes = 16 * kKiB;
+  StoredTable table({.page_bytes = 512, .max_run_count = 64, .format = kNewestStoredFormat, .max_absorbed_bytes = 0},
+                    8 * kKiB);
+  table.scope = TableUpdate::Scope::kRunsOnly;
+  for (int run = 0; run < 8; ++run) {
+    Changes changes;
+    for (int row = 0; row < 1000; ++row) changes[fmt::format("{:<200}", fmt::format("{:04}/{}", row, run))] = "";
+    table.apply_changes(changes);
+  }
+  // Each run has its own pack. The keys of the first are spread over the interior pages of all runs.
+  const std::vector<PageReference>& references = table.sink.pack_pages.begin()->second;
+  const auto fetched =
+      table.pages.scheduler.wait_for_future(table.pages.fetcher.fetch_pages(references, Priority::kBackground));
+  RelocatedPages pages;
+  size_t interior_bytes = 0;
+  for (size_t index = 0; index < references.size(); ++index) {
+    pages.add_page(references[index], fetched.value()[index]->get_bytes());
+    if (!fetched.value()[index]->get_view().is_leaf()) interior_bytes += references[index].get_plain_length();
+  }
+  ASSERT_GT(interior_bytes, 4 * kRangeBytes);
+
+  PageLoader loader(table.pages.fetcher, PageLoader::Mode::kBackground);
+  TableRelocation relocation(table.descriptor, pages, table.pages.fetcher, loader, kRangeBytes);
+  size_t max_search_bytes = 0;
+  table.pages.repeat_with_fetches(relocation.get_search_loader(), [&] {
+    max_search_bytes = std::max(max_search_bytes, relocation.get_search_loader().get_pinned_bytes());
+    return relocation.load_inputs();
+  });
+  EXPECT_EQ(relocation.take_live_pages().pages.size(), references.size());
+  EXPECT_EQ(loader.get_pinned_bytes(), interior_bytes);
+  EXPECT_LT(max_search_bytes, interior_bytes);
+}
+
 TEST(TableTest, StoresLargestKeyAndValue) {
   StoredTable table({}, kMiB);
   const RowModel model{{"", ""}, {std::string(kMaxKeyBytes, 'a'), std::string(kMaxValueBytes, 'v')}, {"b", "small"}};
