@@ -152,8 +152,12 @@ DiskQueue::Transfer& DiskQueue::start_transfer(PackId pack, ByteRange range, con
 
 void DiskQueue::start_next_extent(Transfer& transfer) {
   transfer.buffer = {};
-  const uint64_t request_bytes = std::min(transfer.range.length - transfer.received_bytes,
-                                          transfer.is_backfill ? kYieldingRequestBytes : UINT64_MAX);
+  uint64_t request_bytes = transfer.range.length - transfer.received_bytes;
+  if (transfer.is_backfill) {
+    // On a slow device, reads would accumulate behind a whole request.
+    const uint64_t divisor = last_device_latency_ > kTargetDeviceLatency ? 2 : 1;
+    request_bytes = std::min(request_bytes, kYieldingRequestBytes / divisor);
+  }
   transfer.extents.visit_range(transfer.range.offset + transfer.received_bytes, request_bytes,
                                [&](uint64_t offset, uint64_t length) {
                                  if (!transfer.buffer.empty()) return;
