@@ -94,23 +94,16 @@ TEST_F(ReadinessTest, DiskThatOpensLateIsFilledBeforeItsNodeIsWarm) {
 }
 
 TEST_F(ReadinessTest, PrewarmingDoesNotWaitForReleasedPacksWhileAPeerFills) {
-  create_database(2);
+  create_database();
+  inject_fault(2, kGet, "packs/", StoreFault::kHoldRequest);
+  start_follower(2);
+  run_for(3s);
   get_node(1).get_options().memory_cache_bytes = 16 * kMiB;
-  start_follower(1);
-  ASSERT_TRUE(wait_until_warm(1));
-  get_node(2).attach_disk(kLargeDiskBytes);
-  get_node(2).get_disk()->get_behavior().write_latency = 5s;
-  get_node(2).start();
-  run_for(10s);
-
-  get_node(1).crash();
-  DiskBehavior& behavior = get_node(1).get_disk()->get_behavior();
-  behavior.read_latency = 50ms;
-  behavior.queue_depth = 1;
   get_node(1).start();
-  ASSERT_TRUE(run_until([&] { return get_status(1).prewarm_progress > 0.1; }));
-  commit_write({"TABLE.DROP", "1"});
-  EXPECT_TRUE(wait_until_usable(1, 1min));
+  const auto is_prewarmed = [&] { return get_status(1).prewarm_progress >= 1; };
+  ASSERT_FALSE(run_until(is_prewarmed, 5s));
+  commit_write({"TABLE.DROP", "t"});
+  EXPECT_TRUE(run_until(is_prewarmed, 30s));
   EXPECT_FALSE(get_status(2).is_warm);
 }
 
