@@ -55,6 +55,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [One request path](request-path.md)
 - [Reads fetch only what they need](read-amplification.md)
 - [Reader latency without pinning](reader-scheduling.md)
+- [Why log nodes slowed cached reads](polling-beside-log-nodes.md)
 - [Reader stalls around adoptions](reader-stalls.md)
 - [Every CPU serves, and connections move](connection-migration.md)
 - [epoll or io_uring](io-uring.md)
