@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint's packs were written in a burst, which emptied the device's token bucket. A peer's fill had up to 2 MiB of reads in the device, on another thread than the clients' fair queue.
 
-**Fix.** New packs are spread over a second. A backfill tells its source that it is one, and gets one request of 128 KiB at a time there while clients read. [The fill queue](fill-queue.md) has the measurements.
+**Fix.** New packs are spread over a second. A backfill tells its source that it is one, and gets one request of 64 or 128 KiB at a time there while clients read. [The fill queue](fill-queue.md) has the measurements.
 
 **Cost.** New packs stay in memory for up to a second. A node of 0.5.0 does not mark its backfills, so they still delay their source.
 

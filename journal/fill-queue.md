@@ -26,3 +26,46 @@ The queue has new packs, then overdue ones, newest first, and then backfills. No
 
 **A closed loop replaces the rate controller.** A device serves requests in order, so a read waits for at most the fill's one request, whatever the cap is. The controller had to exceed the cap to find it, and delayed reads each time.
 That is reasoning: the controller was not built for the source's side.
+
+## Results
+
+Single runs of `tests/disk_limits/` on a virtual machine that was compiling meanwhile, so latencies are only indicative. The first column is the testers', on d15ec166.
+The changes were made together. Each row depends mostly on one of them, but none was run alone, except the last.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A pause of 3 s under 100 MiB/s: the disk's share of the packs | 76% for good | 82% after 3 s, and 100% after 6 |
+| A disk of 10 MiB/s under 30 MiB/s | A follower refused `MAXSTALE 3000`, and a primary accepted 8 MiB/s | No read was refused. The primary accepted over 24 MiB/s, and 21 in an earlier run on starved CPUs. |
+| New packs on a device that is 72% busy: the median second's p99 | 14 to 25 ms | 0.6 ms |
+| A peer fills from a device of 62.5 MiB/s, with requests of 128 KiB | 25 ms | About 5 ms |
+| The same with 64 KiB once a transfer takes over 2 ms (kept) | | 3.9 ms, and 5.3 in the worst second |
+
+Two first versions were wrong:
+
+- **The 0.5 s ran from the start of the adoption.** On a slow store, a wave of packs arrives together, so the disk seemed late just then. Only the time in which most buffers wait for the disk counts now.
+- **The buffers stayed at 8 MiB on small nodes.** One pack was then fetched and written at a time, which adoption had hidden by waiting. Without that wait, 1.0% of four followers' reads went to the store. With 32 MiB none did.
+
+`restart --empty-disk` beside a filled follower, at 15,000 reads/s, failed no read with either version. The p99 of seconds 2 and 3 was 52 and 6 ms before, and 2.2 and 1.6 now. It rose to 19 ms in the last six seconds of the new version's run,
+when the generator's own delay did too. That is one run each. The restart of a lone follower was not changed, and the catch-up after a long overload of the CPUs was not measured.
+
+## Four followers on one device: not fixed
+
+`ssd --followers 4 --log-nodes 3 --data-mib 1536 --value-format random`, with 45,000 scattered writes/s of 50 to 200 bytes and 10,000 reads/s for each follower, fails reads where 0.4.0 does not. The flight recorder blames fills,
+but it does so whenever a device is slow while a node writes over 1.3 KiB for each read. The kernel's counters of the device, in each version's last quiet seconds:
+
+| Per second | 0.4.0, which has no log nodes | f8f26183 |
+| --- | --- | --- |
+| Reads; MiB | 49,900; 460 | 50,100; 457 |
+| MiB of packs written | 116 | 116 |
+| Writes; MiB | 900; 120 | 9,000; 175 |
+| Flushes | 90 | 2,600 |
+| The run's device reads per read; p99 | 1.18; 10 ms | 1.20; 3.3 ms |
+
+So the followers ask the same of the device in both versions, and the fills are 1 to 2% of its operations. **What is new is the three log nodes, which the benchmark puts on the same device.** They add 11,000 operations a second to one that
+[ends at 45,000 to 80,000](pack-cache.md#first-measurements). In the runs that failed, in which other programs wrote to it too, it completed 41,000 to 59,000 a second at a read latency of 1.5 to 5 ms instead of 0.7, and submissions slept, so the standby threads made them.
+Device reads then rose to 1.24 to 1.38 per read, presumably through hedges to peers, which have the same device here.
+
+The new queue did not help: on an idle machine, together with other changes, it failed reads in three runs of three, against two of three for d15ec166.
+
+That the log nodes are the cause is inferred from these counts. Two runs on an idle machine would test it: one with their directories in a tmpfs, and one with `--no-peer-hedging`. A separate measurement of the device's reads with and without
+synced writes was spoiled by other load. Whether evenly spread packs make each flush slower was not examined either.
