@@ -102,6 +102,7 @@ def add_common_options(parser: argparse.ArgumentParser) -> None:
     add("--latency-profile", "s3", "of the page store")
     add("--directory", Path(tempfile.gettempdir()), "a directory on the device under test")
     add("--store-directory", None, "for the page store's files, such as a tmpfs, if not --directory", type=Path)
+    add("--log-node-directory", None, "for the log nodes' files, if not on the followers' device", type=Path)
     add("--output-directory", PROJECT_DIRECTORY / time.strftime("data/bench-%Y%m%d-%H%M%S"), "for logs and results")
     add("--base-port", 7700, "first of the consecutive ports that the servers use")
     lifetime = parser.add_mutually_exclusive_group()

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -220,7 +221,8 @@ class Fstore(System):
             self.proxy = self._start_haproxy()
 
     def start_log_node(self) -> Node:
-        directory = self.directory / f"log-node-{next(self._log_numbers)}"
+        parent = self.settings.log_node_directory or self.directory
+        directory = Path(tempfile.mkdtemp(prefix="log-node-", dir=parent))
         self.cluster.add_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
         with use_cpus(self.settings.cpus.others):
             return self.cluster.start_log_member(directory)
