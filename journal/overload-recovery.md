@@ -4,7 +4,7 @@
 The goal: at 1.5 times its capacity, a follower serves 90% of it and stays within two checkpoints; within 10 s of a return to 70%, the p99 is under 5 ms and no read fails.
 
 `bench/run.py recovery` measures that on the peak workload. The capacity is the rate of a closed loop on 250 connections. All runs here are single ones on a virtual machine that was compiling meanwhile,
-often with 5 to 45% steal time. So their counts and CPU times are valid, and **their latencies are only indicative.**
+often with 5 to 45% steal time. So their counts and CPU times are valid, and **their latencies are only indicative.** The longest overload lasted 84 s, and all runs precede the single queue for fills.
 
 ## What still held
 
