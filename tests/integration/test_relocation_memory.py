@@ -1,4 +1,4 @@
-"""The primary pins the interior pages of all trees of a table whose pages it relocates, outside any budget."""
+"""The memory of relocation is bounded, however large the interior pages of a table's trees are."""
 
 import random
 import threading
@@ -9,20 +9,19 @@ import pytest
 from harness.default_cluster import use_default_options
 from harness.load import MIB, load_rows, put_rows, wait_for_merges
 
-pytestmark = pytest.mark.known_issue("relocation pins interior pages outside any budget", is_long=True)
-
 ROW_COUNT = 720_000
 ROW_BYTES = 4096
 DURATION_S = 40
 MAX_RESIDENT_BYTES = 1536 * MIB  # docs/caching.md#memory-limit: a primary with 512 MiB and any requests.
 
 
-def test_inserts_with_long_keys_keep_primary_within_memory_limit(cluster, has_trigger):
-    """Loads sorted rows, and then inserts random ones. The control has the keys' padding in the values."""
+def test_inserts_with_long_keys_keep_primary_within_memory_limit(cluster, pytestconfig):
+    """Loads sorted rows, and then inserts random ones. Relocation searches the large index of every run."""
+    if not pytestconfig.getoption("--long"):
+        pytest.skip("takes minutes; pass --long")
 
     def make_row(index):
-        row = (b"%010d" % index).ljust(ROW_BYTES, b".")
-        return (row, b"") if has_trigger else (row[:10], row[10:])
+        return (b"%010d" % index).ljust(ROW_BYTES, b"."), b""
 
     use_default_options(cluster, retention="6s", snapshot_timeout="5s")  # These only save disk space.
     primary = cluster.start_primary()
