@@ -10,6 +10,6 @@ A checkpoint that relocated a table waited for that table's compaction step, how
 **Fix.** Workers take tables from one queue, and return them in batches. A checkpoint that is behind its pacing leaves merges to compactions. A step follows the relocations of its trees, so nothing waits for it.
 [The measurements](slow-checkpoints.md) separate the causes.
 
-**Cost.** Runs are rewritten in each second instead of every third, so followers copy about a fifth more bytes than from the slow primary.
+**Cost.** Runs are rewritten in each second instead of every third, so followers copy about a quarter more bytes than from the slow primary.
 
 **Tests.** `FlushQueueTest.*`, `CompactionTest.RelocationNeitherWaitsForAStepNorDiscardsIt`, and `bench/run.py checkpoint-rate`.

@@ -1,39 +1,69 @@
 # Checkpoints every 6 s in a long run
 
 **Problem.** In an hour on 13 machines, a primary made a checkpoint only every 4 to 8 s. It got 50,000 rows/s on 16,000 tables and 12 GiB, of which 77% were updates of uniformly chosen rows, and none were appends.
-With the peak workload's appends it had kept one a second for 100 s. **The cause is narrowed down, but not proven, and nothing was changed.**
+Its 8 CPUs were 77% busy. The rate fell as merges began, while the bytes per second stayed constant: a checkpoint's time grew with its rows, so a late one made the next one larger.
 
-## What that run recorded
+## Method
 
-| Seconds | Checkpoints/s | Written to the store; read from it, MB/s | The primary's cores | Unmerged, MB |
-| --- | --- | --- | --- | --- |
-| 0 to 20 | 0.85 | 85; 56 | 2.5 | 6 |
-| 20 to 40 | 0.65 | 99; 35 | 2.7 | 21 |
-| 60 to 80 | 0.25 | 78; 41 | 2.6 | 143 |
-| 140 to 160 | 0.15 | 86; 44 | 2.6 | 1,140 |
+`bench/run.py checkpoint-rate` has the same writes on 4 GiB, which reaches its steady state in a minute. Other processes take 45% of each of the primary's 8 CPUs, so that these are 74 to 82% busy. The store has the latency of S3.
+A temporary build timed each checkpoint's phases, counted its bytes, and had switches for the single changes. All figures are from single runs on a virtual machine with 32 cores of an AMD EPYC, whose other CPUs were compiling.
 
-- The rate never reached one a second, and fell as merges and relocation began. There was no backlog of writes at first, and the bytes per second stayed constant. So a checkpoint's time grows almost in proportion to its rows, and one that is late makes the next one larger.
-- It was not the store, whose machine was 75% idle, or the primary's device, which was 25% busy. The primary's machine sent 580 MB/s in the first 30 s, near the 630 that its network can carry, but only 430 once checkpoints were slow.
-- Its 8 CPUs also ran the generator and the network's tunnel, and were 77% busy. The run has no times of single threads.
+## Where the time went
 
-## On one machine
+Means of the checkpoints after the first minute, in ms:
 
-`bench/run.py write-rate --systems fstore --seconds 100 --data-mib 12288 --memory-mib 1024 --primary-option memory-cache=8GiB retention=40s snapshot-timeout=20s cache-dir=DIRECTORY disk-cache=16GiB --bench-option write-rate=50000
-scattered-write-percent=50 cas-percent=20 append-percent=0 recent-write-percent=45` shows the same decline on a machine with a load of 70 to 80: 0.94, 0.88, 0.56, 0.56, 0.50 and 0.19 checkpoints a second, by 16 s. The last interval was also profiled.
+| | Before | After, in the next table's sixth row | Limit |
+| --- | --- | --- | --- |
+| Building the pages | 2,450 to 2,490 | 510 | 350, the pacing |
+| Of that, waiting for a compaction's step | 0 to 1 | 0 | |
+| Of that, rewriting the paths of relocated pages | 120 to 140 | 53 | |
+| Uploading the last packs | 135 to 150 | 146 | One PUT of 8 MiB |
+| Updating the catalog and the backlog | 62 | 53 | |
+| The manifest and the root | 240 to 255 | 210 | Two PUTs |
+| **All** | **2,900 to 2,950** | **915** | |
 
-| Threads, in 12 s near the end | Running | Waiting for a CPU |
+The flush threads used 0.8 cores, two thirds of it in LZ4, and the checkpoint thread 0.2. Two thirds of the flushes' bytes were merges into bases: 110 MB in 2,060 merges, against 57 MB of runs.
+That is 0.6 s of CPU time for each of the four threads, which took them 2.4 s with at most 32 tables in progress.
+
+## Each suspected cause
+
+| Configuration | Checkpoints/s after the first minute |
+| --- | --- |
+| Before | 0.32 to 0.36 |
+| One queue for all flush threads, and no wait for steps | 0.77. A run beside builds on the same CPUs had 0.44 to 0.56. |
+| And the merges of flushes share the rate budget of compactions | 0.77 |
+| The queue, and a late checkpoint defers its merges | 0.87 |
+| All three | 1.00 in the 30 s before that minute ended |
+| All three, and normal priority for the checkpoint and flush threads | 0.97 |
+| **All three, with 50 ms of tolerance, and the catalog updated during the manifest's upload (chosen)** | **1.00, 1.00, 0.95**, by 20 s; a mean of 876 ms in the whole run |
+
+The middle five rows, apart from the run beside builds, are phases of 30 s in one run, so each inherits the state of the one before it.
+
+- **Tables handed out singly** were the largest cause. Workers now take them from one queue, and return up to 32 at a time. The limit is on staged bytes, which the count of tables had only approximated.
+- **Merges** were the second. A checkpoint that is 50 ms behind its pacing writes only runs, until it has caught up. That needs no state between checkpoints. The compactions then do the merges, and their backlog slows the writes as before,
+  so runs stay bounded: 2.4 per changed table instead of 2.2, and 80 to 94 MB unmerged, level. Up to 460 steps a second passed through a semaphore, one wakeup each, which was removed.
+- **The low priority was a wrong guess.** Normal priority gained nothing, so readers keep their precedence.
+- **The wait for a step** did not occur here, since the tables are small. But it is unbounded: a starved compaction thread stopped all checkpoints in a test. Discarding the step instead would starve a table that is relocated in every checkpoint.
+  So the compaction records the pages that relocation has moved, and the installation translates the step's references.
+- **Relocation's quota was a wrong guess too.** It was a twentieth of the time. To free W bytes from packs of density d, a checkpoint must read R = W + dR, which is just what counting the relocated bytes gives, and it reads only while there is
+  an excess. Skipping it when late would only have let garbage grow. It now finds the live pages beforehand, so a checkpoint visits 1,300 to 1,900 tables for it instead of 11,000.
+
+## What it costs
+
+| After the first minute | Before | After |
 | --- | --- | --- |
-| Checkpoint | 0.23 | 0.45 |
-| Each of the four flush threads | 0.15 to 0.17 | 0.38 to 0.42 |
+| A follower's disk writes, MiB/s | 69 to 78 | 89 to 95 |
+| Cores of the flush, compaction and checkpoint threads | 1.03 to 1.07 | 1.32 to 1.34 |
+| Packs over their live bytes | 1.60 | 1.50 |
 
-The flushes take 10 to 14 µs per row, against about 6 for the shop mix, probably because the updates of the busiest tables now rewrite a leaf each. These threads have a low priority, and **wait for a CPU at least twice as long as they run.**
-They also wait for each other: the checkpoint thread hands over each table singly, with at most 32 in progress, so each thread is switched 1,300 times a second, and a delay of either side stops both.
-In 48 samples of 250 ms, the flush threads were idle in only four, so the uploads and the root's update were a small part.
+**Three times as many checkpoints cost followers about a quarter more bytes, and I did not reduce that.** A second's 99 MB were 33 of runs, 36 of merges, 24 of relocated leaves of bases, 6 of relocated runs and 1 of their parents.
+The runs were 19 MB a second before, since a table's newest run is rewritten by each checkpoint. Followers repeat that policy, and the [other layouts](write-amplification.md) trade those bytes for runs to probe or for disk space.
 
-That fits the long run, but it does not show that its threads waited so long on CPUs that were 23% idle. A second local run at normal priority met a load of 130, and shows nothing.
+The shared rate budget cut the bytes of merges from 49 to 37 MB a second, and from 39 to 35 with late merges deferred, between phases of one run. Its effect on a follower's device reads is not known. On 12 GiB, with 30,000 reads/s and no other load,
+a run without it had 1.00 checkpoints a second for 150 s, and 0.75 to 0.78 device reads per read. The run with it shared its CPUs with a whole build, and had 0.44 to 0.76 checkpoints and 0.83 to 0.89 reads, so the two cannot be compared.
 
-## Next steps
+## What stands in the way
 
-1. Run that command on an idle machine, and record each thread's run delay on the cluster.
-2. Hand tables to the flush threads in batches, bounded by bytes.
-3. When a checkpoint is late, leave its merges to compactions and relocate less. Today both grow with the checkpoint: merges in proportion to its rows, and relocation up to the bytes of the previous one.
+With `--busy-percent 75`, the other processes leave 2 CPUs of the 3.4 that the primary needs. It then accepted 36,000 writes a second, and published 0.3 to 0.35 checkpoints. The old build was not measured there.
+In the chosen row above, the checkpoint thread alone takes 0.3 cores, and the three rounds of PUTs take 350 ms of each second. Building a checkpoint while the previous one uploads would be the next step.
+The run of 15 minutes was not made for this entry.

@@ -94,5 +94,5 @@ The difference is within what the steal time can explain. The two clusters cost 
 | --- | --- | --- |
 | The full rate at 4 TB | These machines' network, and their disks of 22 GB | A follower's machine stops at 57,000 to 60,000 packets/s with a third of its CPU time idle |
 | The peak on four CPUs | CPU time, half of it in the kernel, and device reads that rise to 0.8 per read under scattered writes | The table above, and [what a busy reader spends](busy-readers.md) |
-| A checkpoint every second on a busy primary | Its threads have a low priority, and hand over one table at a time | They [wait twice as long as they run](slow-checkpoints.md) |
+| A checkpoint every second on a busy primary | Its threads handed over one table at a time, and did all due merges. That has been [fixed](slow-checkpoints.md) since. | They waited twice as long as they ran |
 | A commit within 1.5 times the roofline | A write waits for half a sync and then for its own | [390 µs on a shared device](commit-latency.md) |

@@ -18,7 +18,7 @@ MAX_RESIDENT_BYTES = 1536 * MIB  # docs/caching.md#memory-limit: a primary with 
 def test_inserts_with_long_keys_keep_primary_within_memory_limit(cluster, pytestconfig):
     """Loads sorted rows, and then inserts random ones. Relocation searches the large index of every run."""
     if not pytestconfig.getoption("--long"):
-        pytest.skip("takes minutes; pass --long")
+        pytest.skip("needs --long")
 
     def make_row(index):
         return (b"%010d" % index).ljust(ROW_BYTES, b"."), b""
