@@ -5,7 +5,7 @@
 namespace fstore {
 namespace {
 
-// A thread on busy CPUs. It waits for `wakeup_delay` whenever it gets work while it is idle.
+// A thread on busy CPUs. What another thread posts to it starts after `wakeup_delay`.
 class DelayedExecutor final : public Executor {
  public:
   DelayedExecutor(Scheduler& scheduler, Duration wakeup_delay)
@@ -13,10 +13,7 @@ class DelayedExecutor final : public Executor {
 
   [[nodiscard]] TimePoint get_time() const override { return executor_.get_time(); }
   [[nodiscard]] uint64_t get_wall_time_ms() const override { return executor_.get_wall_time_ms(); }
-  void post(Callback callback) override {
-    if (get_time() > wakeup_time_) wakeup_time_ = get_time() + wakeup_delay_;
-    executor_.start_timer(wakeup_time_, std::move(callback));
-  }
+  void post(Callback callback) override { executor_.start_timer(get_time() + wakeup_delay_, std::move(callback)); }
   TimerId start_timer(TimePoint time, Callback callback) override {
     return executor_.start_timer(time, std::move(callback));
   }
@@ -25,7 +22,6 @@ class DelayedExecutor final : public Executor {
  private:
   VirtualExecutor& executor_;
   Duration wakeup_delay_;
-  TimePoint wakeup_time_ = kDistantPast;
 };
 
 TEST(FlushQueueTest, CheckpointOfManyTablesWaitsForFewWakeupsOfItsWorker) {
