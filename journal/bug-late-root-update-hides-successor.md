@@ -14,8 +14,14 @@
 
 **Fix.** `SwitchingAppender::confirm_no_missed_takeover()` follows the slots from the first that is not stored. After a seal, the root confirms nothing any more.
 
+**Review.** An independent tester (a model) showed that the gap must count from the *start* of the last confirmation. One that the pause had interrupted ended afterwards, with old replies, and hid the gap.
+
+**A lost pack.** Two of 1,500 seeds of the scenario `damage` then showed a loss from the same state. The successor had deleted the deposed primary's unpublished packs, as garbage. After the late update, that primary published the checkpoint
+that names them, and the next takeover used it. Nothing in that sequence needs this fix, but 229 seeds with the same fault showed it neither before nor after the fix. A primary that has found its seal now publishes no checkpoint
+(`RootTracker::mark_term_sealed()`), and both seeds pass. A publication that precedes its first proof after the pause can still do that harm. Closing that needs a search for the seal in the checkpointer, and was not tried.
+
 **Cost.** The first proofs after a pause or an outage take one more GET.
 
 **Limits.** A takeover, a write, the successor's crash and the late PUT within one second stay unnoticed. So does a seal that the store does not deliver: refusing then would stop all reads on stores that need no second fence.
 
-**Test.** `test_deposed_primary_serves_no_stale_read` in tests/faults/test_log_damage.py.
+**Tests.** `test_deposed_primary_serves_no_stale_read` in tests/faults/test_log_damage.py, and `RootTest.SealedTermPublishesNoCheckpoint`.

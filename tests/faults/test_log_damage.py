@@ -570,7 +570,12 @@ def test_deposed_primary_serves_no_stale_read(cluster, uses_log_nodes):
     client = deposed.connect()
     client.write("TABLE.CREATE", "orders")
     client.write("ROW.PUT", "orders", "1", "open")
+    for node in cluster.log_nodes:  # Their replies to a confirmation then arrive during the pause.
+        node.pause()
+    time.sleep(0.15)
     deposed.pause()
+    for node in cluster.log_nodes:
+        node.resume()
     old_root = cluster.store.get_object("root")
     successor = cluster.start_primary(**NO_CHECKPOINTS)
     successor.connect().write("ROW.PUT", "orders", "1", "paid")

@@ -146,11 +146,12 @@ Task<bool> SwitchingAppender::confirm_generations(TimePoint deadline) {
 }
 
 Task<Result<bool>> SwitchingAppender::confirm_term() {
+  const TimePoint start_time = get_current_time();
   if (store_appender_) {
     const std::shared_ptr<StoreAppender> appender = store_appender_;
     const Result<bool> is_current = co_await appender->confirm_term();
     if (is_current != true) co_return is_current;
-    co_return co_await confirm_no_missed_takeover();
+    co_return co_await confirm_no_missed_takeover(start_time);
   }
   if (!pause_time_) {
     // Members whose disks are full or hung still answer.
@@ -158,7 +159,7 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
         generation_appender_->get_writer().count_working_members(kQuorumTimeout) >= quorum::kQuorumSize;
     const TimePoint deadline = get_current_time() + (has_quorum ? kQuorumTimeout : kUrgentDescribeTimeout);
     if (co_await confirm_generations(deadline)) {
-      confirmation_time_ = get_current_time();
+      confirmation_time_ = std::max(confirmation_time_, start_time);
       co_return true;
     }
   }
@@ -166,13 +167,14 @@ Task<Result<bool>> SwitchingAppender::confirm_term() {
   FSTORE_CO_RETURN_IF_ERROR(stored);
   const LogGeneration& generation = stored->root.generation;
   if (stored->root.term != next_slot_.term) co_return false;
-  if (!generation.is_open() || generation.serial <= generation_.serial) co_return co_await confirm_no_missed_takeover();
+  if (!generation.is_open() || generation.serial <= generation_.serial)
+    co_return co_await confirm_no_missed_takeover(start_time);
   co_return (co_await is_log_sealed(generation.first_sequence)).map(std::logical_not());
 }
 
 // A late update can have replaced the root of a successor that this node has never seen, but not its seal. An
 // unreadable slot is no evidence, since the root alone suffices on a store that enforces conditions.
-Task<bool> SwitchingAppender::confirm_no_missed_takeover() {
+Task<bool> SwitchingAppender::confirm_no_missed_takeover(TimePoint start_time) {
   if (get_current_time() - confirmation_time_ >= kMaxConfirmationGap) {
     uint64_t sequence = next_slot_.sequence;
     if (store_appender_) sequence = store_appender_->get_first_unstored_sequence();
@@ -180,8 +182,9 @@ Task<bool> SwitchingAppender::confirm_no_missed_takeover() {
     const Result<bool> is_sealed =
         co_await find_seal(replica_.store, {next_slot_.term, sequence}, sequence + kMaxSegmentsInFlight);
     is_seal_found_ = is_seal_found_ || is_sealed == true;
+    if (is_seal_found_) replica_.roots.mark_term_sealed(next_slot_.term);
   }
-  confirmation_time_ = get_current_time();
+  confirmation_time_ = std::max(confirmation_time_, start_time);
   co_return !is_seal_found_;
 }
 
@@ -408,6 +411,7 @@ Task<bool> SwitchingAppender::confirm_switch(LogGeneration generation) {
   for (Backoff backoff; !is_deposed(); co_await backoff.sleep()) {
     const Result<bool> is_sealed = co_await is_log_sealed(generation.first_sequence);
     if (is_sealed == false) co_return true;
+    if (is_sealed) replica_.roots.mark_term_sealed(next_slot_.term);
     if (!is_sealed) {
       replica_.errors.report_error("confirming the term", is_sealed.error());
     } else if (co_await replica_.roots.read_root() && !is_deposed()) {

@@ -43,7 +43,7 @@ class SwitchingAppender final : public LogAppender {
   template <typename Appender>
   Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
   Task<bool> wait_for_confirmation();
-  Task<bool> confirm_no_missed_takeover();
+  Task<bool> confirm_no_missed_takeover(TimePoint start_time);
   Task<bool> confirm_generations(TimePoint deadline);
   void start_store_commits();
 
@@ -91,7 +91,7 @@ class SwitchingAppender final : public LogAppender {
   std::shared_ptr<StoreAppender> store_appender_;
   std::shared_ptr<GenerationAppender> generation_appender_;
   LogGeneration generation_;                          // In the last root that this node is known to have stored.
-  TimePoint confirmation_time_ = get_current_time();  // When the last confirmation of the term ended.
+  TimePoint confirmation_time_ = get_current_time();  // When the newest finished confirmation began.
   bool is_seal_found_ = false;
   LogSlot next_slot_;  // Of the first batch after the last pause.
   Position sent_position_;

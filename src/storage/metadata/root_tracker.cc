@@ -93,6 +93,22 @@ tl::unexpected<Error> make_conflict_error(const Root& current) {
                     current.term);
 }
 
+bool adds_checkpoint_to_term(const Root& update, const Root& base, Term term) {
+  return term != 0 && update.term == term && update.checkpoint.id != base.checkpoint.id;
+}
+
+// Returns the conflict with that term's root.
+Task<Result<StoredRoot>> wait_for_later_term(const RootTracker& roots, Term term) {
+  record_rare_branch("checkpoint withheld in a sealed term");
+  for (Backoff backoff; roots.get_newest_root()->term == term;) co_await backoff.sleep();
+  co_return make_conflict_error(*roots.get_newest_root());
+}
+
+void append_version(std::deque<uint64_t>& versions, uint64_t version) {
+  if (versions.size() == kMaxRepeatedVersionCount) versions.pop_front();
+  versions.push_back(version);
+}
+
 }  // namespace
 
 std::shared_ptr<const Root> RootTracker::get_newest_root() const {
@@ -266,6 +282,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   if (const MutexLock lock(mutex_); last_stored_ && last_stored_->root.version > base.version) expected = *last_stored_;
   if (has_conflict(expected.root, update, base)) co_return make_conflict_error(expected.root);
   for (Backoff backoff;; co_await backoff.sleep()) {
+    if (adds_checkpoint_to_term(update, base, sealed_term_)) co_return co_await wait_for_later_term(*this, update.term);
     // No update that the store applies over a new generation may have its version, or the name of its backup.
     const bool opens_generation = update.generation.is_open() && update.generation.serial != base.generation.serial;
     root.version = expected.root.version + (opens_generation ? 2 : 1);
@@ -280,8 +297,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     // The count includes the retries of other requests.
     if (!etag || store_.get_traffic().retry_count != retry_count) {
       const MutexLock lock(mutex_);
-      if (repeated_versions_.size() == kMaxRepeatedVersionCount) repeated_versions_.pop_front();
-      repeated_versions_.push_back(root.version);
+      append_version(repeated_versions_, root.version);
     }
     if (etag) {
       StoredRoot stored{std::move(root), std::move(*etag)};

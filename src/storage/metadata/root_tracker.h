@@ -50,6 +50,9 @@ class RootTracker {
   // This node has become the primary of the term of `first_slot`. If a store that fails to enforce If-Match applies a
   // late update of an earlier term or of this node, read_root() then restores the newest root.
   void begin_own_term(LogSlot first_slot);
+  // Another node has sealed `term`, whatever the stored root says, and may have deleted its unpublished packs. From now
+  // on, replace_root() publishes no checkpoint in that term, and fails once a later term is known.
+  void mark_term_sealed(Term term) { sealed_term_ = term; }
   // For the primary, throughout its term. Rewrites a damaged or undeliverable root whose ETag has not changed.
   Task<> repair_damaged_roots();
   // Of the last begin_own_term().
@@ -76,6 +79,7 @@ class RootTracker {
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   TimePoint ages_time_ ABSL_GUARDED_BY(mutex_);  // When the ages of `newest_` were first seen.
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
+  std::atomic<Term> sealed_term_ = 0;
   std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;
   Signal changed_;
 };

@@ -117,6 +117,21 @@ TEST_F(RootTest, CorruptionInTransitIsRetried) {
   EXPECT_TRUE(read_root(first_));
 }
 
+TEST_F(RootTest, SealedTermPublishesNoCheckpoint) {
+  const StoredRoot claim = *scheduler_.wait_for_future(start_claim(first_, create_root(), 1));
+  Root root = claim.root;
+  root.checkpoint.id = 1;
+  root.checkpoint_terms = {root.term};
+  first_.roots.mark_term_sealed(root.term);
+  Future<Result<StoredRoot>> update = tasks_.spawn(first_.roots.replace_root(claim, root));
+  scheduler_.run_for(10s);
+  EXPECT_EQ(read_root(second_)->root.checkpoint.id, 0);
+
+  ASSERT_TRUE(scheduler_.wait_for_future(start_claim(second_, claim, 2)));
+  ASSERT_TRUE(read_root(first_));
+  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(std::move(update)), ErrorCode::kPreconditionFailed));
+}
+
 TEST_F(RootTest, RolledBackRootIsFatal) {
   const StoredRoot original = create_root();
   ASSERT_TRUE(scheduler_.wait_for_future(start_claim(first_, original, 1)));
