@@ -12,6 +12,6 @@
 
 **With log nodes.** A node that has applied batches has no such segments, and keeping a joined copy would cost every follower memory and CPU time for each write. So after the seal, the candidate lists the slots of
 the generation, and rebuilds the missing ones from the members, beside its recovery of the tail. That costs one more listing in an unplanned takeover. Only the history needs these segments, so the takeover
-continues after an error, or after 5 s.
+continues after an error, or after 5 s. The members' last slot is restored only if it ends with a cut: a review found that a switch without a quorum can store more batches in it than they have.
 
 **Tests.** `test_successor_restores_the_lost_segments_that_it_has_applied` and `test_successor_restores_lost_segments_from_the_log_nodes` in `tests/faults/test_log_damage.py`.

@@ -584,7 +584,11 @@ def test_deposed_primary_serves_no_stale_read(cluster, uses_log_nodes):
     cluster.store.put_object("root", old_root)
     client.send("ROW.GET", "orders", "1", "LATEST")
     deposed.resume()
-    reply = client.receive()
-    deposed.popen.kill()  # It may have exited.
-    deposed.wait_for_exit()
+    try:
+        reply = client.receive()
+    except ConnectionError:  # A switch of its log nodes has met the seal, which ends the node.
+        return
+    finally:
+        deposed.popen.kill()
+        deposed.wait_for_exit()
     assert get_error_code(reply) or reply[2] == b"paid", f"expected the acknowledged value or a refusal, got {reply}"

@@ -72,7 +72,8 @@ Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, co
       segment->add_batch(*batch);
     }
   }
-  if (segment) co_return co_await store_segment(store, std::move(*segment));
+  // A switch without a quorum stores batches that no member has, so only a cut proves that the last slot is complete.
+  if (segment && segment->header.ends_with_cut) co_return co_await store_segment(store, std::move(*segment));
   co_return Status();
 }
 
