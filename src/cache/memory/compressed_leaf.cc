@@ -1,11 +1,10 @@
 #include "cache/memory/compressed_leaf.h"
 
-#include <lz4.h>
-
 #include <array>
 
 #include "runtime/base/coverage.h"
 #include "runtime/base/section_buffer.h"
+#include "storage/format/lz4_decoder.h"
 #include "storage/format/page_compression.h"
 
 namespace fstore {
@@ -15,38 +14,9 @@ size_t get_index_bytes(std::string_view bytes) {
   return PageView::get_leaf_index_bytes(PageView(bytes.data()).get_entry_count());
 }
 
-// A checksum covers only the plain page. LZ4 accepts a match at distance 0, which one flipped bit can cause, and yields
-// zeros or the buffer's old bytes depending on where decoding stops. `block` has been decoded without an error.
-bool has_undefined_match(std::string_view block) {
-  constexpr size_t kExtendedLength = 15;
-  size_t offset = 0;
-  const auto read_byte = [&] { return static_cast<uint8_t>(block[offset++]); };
-  const auto read_length = [&](size_t length) {
-    for (bool has_more = length == kExtendedLength; has_more;) {
-      const uint8_t byte = read_byte();
-      length += byte;
-      has_more = byte == UINT8_MAX;
-    }
-    return length;
-  };
-  while (true) {
-    const uint8_t token = read_byte();
-    const size_t literal_length = read_length(token >> 4);
-    offset += literal_length;
-    if (offset >= block.size()) return false;
-    if (block[offset] == 0 && block[offset + 1] == 0) return true;
-    offset += sizeof(uint16_t);
-    read_length(token & kExtendedLength);
-  }
-}
-
 // Restores as much of the leaf as `output` takes.
 void decompress_prefix(std::string_view encoded_bytes, std::span<char> output) {
-  const size_t index_bytes = get_index_bytes(encoded_bytes);
-  const auto length = static_cast<int>(output.size());
-  FSTORE_CHECK(LZ4_decompress_safe_partial(&encoded_bytes[index_bytes], output.data(),
-                                           static_cast<int>(encoded_bytes.size() - index_bytes), length,
-                                           length) == length);
+  FSTORE_CHECK(decode_lz4_prefix(encoded_bytes.substr(get_index_bytes(encoded_bytes)), output));
 }
 
 }  // namespace
@@ -56,7 +26,7 @@ bool compress_leaf(std::string_view page_bytes, std::string_view block, std::str
   // verify_page() accepts a leaf with a filter, which no writer produces.
   if (PageView(page_bytes.data()).get_tags_offset() != sizeof(PageView::Header)) return false;
   std::string buffer;
-  if (block.empty() || has_undefined_match(block)) block = encode_page(page_bytes, StoredFormat::k2, buffer).bytes;
+  if (block.empty()) block = encode_page(page_bytes, StoredFormat::k2, buffer).bytes;
   if (block.size() == page_bytes.size()) return false;
   output.assign(page_bytes.substr(0, get_index_bytes(page_bytes))).append(block);
   return true;

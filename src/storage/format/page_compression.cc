@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "storage/format/lz4_decoder.h"
 #include "storage/format/object_keys.h"
 #include "storage/format/page.h"
 
@@ -51,11 +52,9 @@ Status decode_page(std::string_view stored_bytes, const PageReference& reference
   }
   if (!reference.is_compressed()) {
     std::ranges::copy(stored_bytes, output.data());
-  } else if (const auto length = static_cast<int>(output.size());
-             LZ4_decompress_safe(stored_bytes.data(), output.data(), static_cast<int>(reference.length), length) !=
-             length) {
+  } else if (!decode_lz4_block(stored_bytes, output)) {
     return make_error(ErrorCode::kCorrupt, "page at offset {} of {}: it does not decompress to {} bytes",
-                      reference.offset, get_pack_key(reference.pack), length);
+                      reference.offset, get_pack_key(reference.pack), output.size());
   }
   return verify_page({output.data(), output.size()}, reference);
 }

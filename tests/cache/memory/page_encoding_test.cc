@@ -286,7 +286,7 @@ TEST_F(EncodingTest, SectionBufferIsReusedOnlyAfterTheOutermostSectionOrAScope) 
   for (const auto& [bytes, copy] : copies) ASSERT_TRUE(copy == bytes);
 }
 
-// The checksum covers the plain page, so a damaged block can pass: LZ4 decodes a match at distance 0 as zeros.
+// The checksum covers the plain page, so a damaged block can pass if its decoder accepts a match at distance 0.
 TEST(StoredBlockTest, DamageThatPassesVerificationChangesNoRow) {
   const std::string value = "value" + std::string(500, '\0');
   std::string bytes;
