@@ -1,6 +1,6 @@
 # Warming from the new packs
 
-**This gained in the model, lost on real followers, and was reverted.** The code is in commit 615e939a.
+**This gained in the model, lost on real followers, and was reverted.** The code is in commit 615e939a. A [second attempt](adoption-cost.md) was kept.
 
 **Problem.** At the [peak](peak-workload.md), a follower made 0.595 device reads per read, against 0.432 without writes. Its adoption thread rebuilt the runs of most of the 16,000 tables in every second,
 and the warm thread fetched those whose inputs had been evicted.

@@ -34,6 +34,7 @@ struct Settings {
   size_t measured_seconds = 300;
   size_t report_seconds = 60;
   bool has_random_keys = false;
+  bool has_shared_cache = false;
 };
 
 void set_peak_rates(bench::Options& workload) {
@@ -191,7 +192,8 @@ class FollowerModel {
           measure_cpu_time([&] { primary_.scheduler.run_task(primary_.executor, warm_checkpoint(manifest, pages)); });
     }
     for (CatalogEntry& entry : manifest.tables) {
-      snapshot_.handles.insert_or_assign(entry.id, new TableHandle(std::move(entry.descriptor)));
+      const ReadHistory& reads = snapshot_.handles.find(entry.id)->reads;
+      snapshot_.handles.insert_or_assign(entry.id, new TableHandle(std::move(entry.descriptor), reads));
     }
     snapshot_.checkpoint = manifest.checkpoint;
     snapshot_.memtables.pop_back();
@@ -209,7 +211,7 @@ class FollowerModel {
   }
 
   Task<> warm_checkpoint(const Manifest& manifest, const PageList& pages) {
-    CheckpointWarmer warmer(snapshot_, *fetcher_);
+    CheckpointWarmer warmer(snapshot_, *fetcher_, settings_.has_shared_cache ? PageTier::kPeer : PageTier::kDisk);
     Catalog changes{.checkpoint = snapshot_.checkpoint};
     co_await warmer.rebuild_pages(changes, manifest, pages, {});
     changes.apply_manifest(manifest);
@@ -230,6 +232,12 @@ class FollowerModel {
     }
   }
 
+  [[nodiscard]] TableTrees resolve_trees(TableId table) const {
+    const TableHandle& handle = *snapshot_.handles.find(table);
+    handle.reads.record_read(snapshot_.checkpoint.id);
+    return get_table_trees(handle.descriptor);
+  }
+
   Task<> get_rows(uint32_t merchant, size_t row_count) {
     std::vector<std::string> keys(row_count);
     std::vector<RowQuery> queries;
@@ -237,7 +245,7 @@ class FollowerModel {
       const history::Row row = dataset_.draw_read_row(random_, bench::Dataset::draw_table(random_, merchant), elapsed_);
       const TableId table = get_table_id(row.table);
       key = format_key(row.key);
-      queries.push_back({{table, get_table_trees(snapshot_.handles.find(table)->descriptor)}, HashedKey(key)});
+      queries.push_back({{table, resolve_trees(table)}, HashedKey(key)});
     }
     PageLoader loader(*fetcher_, PageLoader::Mode::kReader);
     loader.prefer_rows();
@@ -262,7 +270,8 @@ class FollowerModel {
     for (auto progress = TableScan::Progress::kBudgetExhausted; progress != TableScan::Progress::kFinished;) {
       if (loader.has_missing_pages()) FSTORE_CHECK(co_await loader.fetch_missing_pages());
       const ReadSection section(primary_.reader);
-      progress = scan.run_slice(snapshot_, loader, kMiB, [](std::string_view, std::string_view) {});
+      progress = scan.run_slice(snapshot_, resolve_trees(get_table_id(table)), loader, kMiB,
+                                [](std::string_view, std::string_view) {});
     }
     scan_read_count_ += disk_.client_read_count - earlier_count;
   }
@@ -325,6 +334,7 @@ int main(int argc, char** argv) try {
   app.add_option("--hot-set-seconds", hot_set_seconds, "Move the hot set this often; 0 is never");
   app.add_flag("--random-values", has_random_values);
   app.add_flag("--random-keys", settings.has_random_keys);
+  app.add_flag("--shared-cache", settings.has_shared_cache, "Rebuild new pages, like a node that owns only some packs");
   CLI11_PARSE(app, argc, argv);
   workload.data_size = data_mib * fstore::kMiB;
   workload.hot_set_period = std::chrono::seconds(hot_set_seconds);

@@ -70,10 +70,9 @@ void HedgedRead::start_hedge(TimePoint now) {
 
 std::optional<PageReference> HedgedRead::finish_attempt(const Attempt& attempt, RangeOutcome outcome,
                                                         std::string_view bytes) {
-  const Priority priority = group_->request.priority;
   const bool has_bytes = outcome == RangeOutcome::kStoredBytes || outcome == RangeOutcome::kPlainPage;
   std::optional<PageReference> damaged_page;
-  if (has_bytes) damaged_page = run_.decode_pages(bytes, outcome == RangeOutcome::kPlainPage, priority);
+  if (has_bytes) damaged_page = run_.decode_pages(bytes, outcome == RangeOutcome::kPlainPage, group_->page_lifetime);
   if (!has_bytes || damaged_page) {
     was_refused_ = was_refused_ || outcome == RangeOutcome::kOverloaded;
     group_->changed.notify_all();

@@ -15,6 +15,7 @@ class HedgedRead {
   struct Group {
     CopySelector& selector;
     const RequestContext& request;
+    CachedPage::Lifetime page_lifetime;
     size_t pending_count = 0;
     Signal changed;  // Notified when a read needs advance(), or none is pending.
   };

@@ -71,10 +71,10 @@ Task<Status> PageFetcher::read_pages_on_caller(std::span<PageRead> reads, const 
   const PageRuns runs(reads);
   for (std::span<const PageRun> rest = runs.get_runs(); !rest.empty() && !cache_sources_.empty();) {
     const size_t run_count = std::min(rest.size(), kMaxPendingRunCount);
-    FSTORE_CO_RETURN_IF_ERROR(co_await read_runs(rest.first(run_count), options.request, observer));
+    FSTORE_CO_RETURN_IF_ERROR(co_await read_runs(rest.first(run_count), options, observer));
     rest = rest.subspan(run_count);
   }
-  for (PageRead& read : reads) {
+  for (const PageRead& read : reads) {
     if (read.page) admit_page(read, options);
   }
   if (std::ranges::all_of(reads, [](const PageRead& read) { return read.page != nullptr; })) co_return Status();
@@ -82,11 +82,13 @@ Task<Status> PageFetcher::read_pages_on_caller(std::span<PageRead> reads, const 
   co_return co_await store_source_.read_pages(reads, options);
 }
 
-Task<Status> PageFetcher::read_runs(std::span<const PageRun> runs, const RequestContext& request,
+Task<Status> PageFetcher::read_runs(std::span<const PageRun> runs, const FetchOptions& options,
                                     FetchObserver* observer) {
-  ExecutorLocal<CopySelector>& selectors =
-      request.priority == Priority::kBackground ? background_selectors_ : client_selectors_;
-  HedgedRead::Group group{selectors.get_value(cache_sources_, request.priority, is_hedging_enabled_), request};
+  const RequestContext& request = options.request;
+  const bool is_background = request.priority == Priority::kBackground;
+  ExecutorLocal<CopySelector>& selectors = is_background ? background_selectors_ : client_selectors_;
+  HedgedRead::Group group{selectors.get_value(cache_sources_, request.priority, is_hedging_enabled_), request,
+                          is_background ? options.background_lifetime : CachedPage::Lifetime::kTransient};
   absl::FixedArray<HedgedRead, 2> reads(runs.size());
   for (size_t index = 0; index < runs.size(); ++index) reads[index].initialize(group, runs[index]);
   while (group.pending_count > 0) {
@@ -117,10 +119,9 @@ uint64_t PageFetcher::get_hedge_count() const {
   return hedge_count;
 }
 
-void PageFetcher::admit_page(PageRead& read, const FetchOptions& options) {
-  PagePointer& page = read.page;
+void PageFetcher::admit_page(const PageRead& read, const FetchOptions& options) {
+  const PagePointer& page = read.page;
   if (options.request.priority == Priority::kBackground) {
-    page = CachedPage::make_cacheable(std::move(page));
     cache_.insert_page(page, options.admission);
   } else if (options.admission != PageCache::Admission::kNone &&
              cache_.should_admit_page(*page, read.reference.length, options.admission)) {

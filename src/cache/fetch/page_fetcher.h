@@ -57,9 +57,9 @@ class PageFetcher {
   Task<Status> offload_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer);
   Task<> serve_offloaded_call(std::shared_ptr<OffloadedCall> call);
   // Sets the pages that a disk delivers. Fails if the others must not be requested from the store.
-  Task<Status> read_runs(std::span<const PageRun> runs, const RequestContext& request, FetchObserver* observer);
+  Task<Status> read_runs(std::span<const PageRun> runs, const FetchOptions& options, FetchObserver* observer);
   Task<> serve_fetch(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise);
-  void admit_page(PageRead& read, const FetchOptions& options);
+  void admit_page(const PageRead& read, const FetchOptions& options);
   void prefetch_children(PageView page);
 
   Executor& read_executor_;

@@ -37,9 +37,8 @@ std::optional<PageKey> PageRun::get_only_page_key() const {
   return first == pages.back()->reference ? std::optional(first.key) : std::nullopt;
 }
 
-std::optional<PageReference> PageRun::decode_pages(std::string_view bytes, bool is_plain, Priority priority) const {
-  using Lifetime = CachedPage::Lifetime;
-  const Lifetime lifetime = priority == Priority::kBackground ? Lifetime::kCached : Lifetime::kTransient;
+std::optional<PageReference> PageRun::decode_pages(std::string_view bytes, bool is_plain,
+                                                   CachedPage::Lifetime lifetime) const {
   const uint64_t offset = pages.front()->reference.offset;
   std::optional<PageReference> damaged_page;
   const PageRead* previous = nullptr;

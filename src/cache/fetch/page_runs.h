@@ -17,7 +17,7 @@ struct PageRun {
   // `bytes` are those of get_range(), or the only page if `is_plain`. Verifies and sets the null pages, and returns one
   // that remains null, if any.
   [[nodiscard]] std::optional<PageReference> decode_pages(std::string_view bytes, bool is_plain,
-                                                          Priority priority) const;
+                                                          CachedPage::Lifetime lifetime) const;
 
   std::span<PageRead* const> pages;
 };

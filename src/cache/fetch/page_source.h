@@ -15,6 +15,8 @@ struct FetchOptions {
   RequestContext request;
   PageCache::Admission admission = PageCache::Admission::kProbation;
   size_t max_gap_bytes = kDefaultMaxGapBytes;
+  // Of the pages that a disk delivers at Priority::kBackground. All others are transient.
+  CachedPage::Lifetime background_lifetime = CachedPage::Lifetime::kCached;
 };
 
 struct PageRead {

@@ -40,6 +40,9 @@ void EntryTable::remove_entry(const CachedPage& entry) {
   const auto get_distance = [&](size_t from, size_t to) { return (to - from) & (slots.size() - 1); };
   size_t vacant_index = probe_slots(slots, entry.get_key()).slot_index;
   for (size_t index = get_next_index(slots, vacant_index); slots[index] != 0; index = get_next_index(slots, index)) {
+    __builtin_prefetch(&get_address<CachedPage>(slots[index])->get_key());
+  }
+  for (size_t index = get_next_index(slots, vacant_index); slots[index] != 0; index = get_next_index(slots, index)) {
     const size_t home_index = get_home_index(slots, hash_value(get_address<CachedPage>(slots[index])->get_key()));
     if (get_distance(home_index, index) >= get_distance(vacant_index, index)) {
       slots[vacant_index] = slots[index].load();

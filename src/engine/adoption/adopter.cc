@@ -21,10 +21,11 @@ constexpr Duration kMinWarmingTimeout = 1s;
 constexpr Duration kMaxWarmingTimeout = 10s;
 // An attempt that starts after the deadline, as at the end of an outage, still gets this fraction of the timeout.
 constexpr int kLastAttemptDivisor = 5;
-// For the pages that a disk holds. The rest of an adoption then fits into a checkpoint interval of a second, so a node
-// that its readers saturate does not fall behind. See journal/adoption-lag.md.
-constexpr Duration kDiskWarmingTimeout = 750ms;
-constexpr int kRowUpdatePeriodDivisor = 8;
+// An adoption that starts late, or amid frequent checkpoints, still warms the pages that a disk holds for this long.
+// The rest of it then fits into a second, so a node that its readers saturate does not fall behind. See
+// journal/adoption-cost.md.
+constexpr Duration kMinDiskWarmingTime = 750ms;
+constexpr int kRowUpdatePeriodDivisor = 16;
 constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kDiskOpenTimeout = 2s;
 
@@ -152,21 +153,39 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   pacing_period_ = std::min(pacing_.start_run(), warming_timeout_ / 2);
   if (root.checkpoint.id > snapshot->checkpoint.id + 1) pacing_period_ = {};  // This node is behind.
-  CheckpointWarmer warmer(*snapshot, fetcher_, start_time + kDiskWarmingTimeout);
+  CheckpointWarmer warmer(*snapshot, fetcher_, predict_pack_tier(),
+                          [&] { return should_stop_disk_reads(root, start_time); });
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
   FSTORE_CO_RETURN_IF_ERROR(changes);
 
-  co_await update_cached_rows(*snapshot, root.checkpoint, fetcher_.get_cache(),
-                              pacing_period_ / kRowUpdatePeriodDivisor);
   const TimePoint plan_time = get_current_time();
   AdoptionPlan plan = AdoptionPlan::prepare(*snapshot, *changes);
   engine_.get_background_times().plan.record_duration(get_current_time() - plan_time);
+  // From here to the commit, the cache admits no row.
+  co_await update_cached_rows(*snapshot, root.checkpoint, fetcher_.get_cache(),
+                              pacing_period_ / kRowUpdatePeriodDivisor);
   engine_.get_background_times().prepare.record_duration(get_current_time() - start_time);
   co_await yield_to_executor();
   FSTORE_CO_RETURN_IF_ERROR(engine_.commit_adoption(std::move(plan)));
   if (warmer.has_skipped_pages()) engine_.get_background_times().partial_warming_count.increment();
   co_await warmer.mark_replaced_pages_obsolete(pacing_period_);
   co_return Status();
+}
+
+PageTier Adopter::predict_pack_tier() const {
+  if (!tiers_.is_covered()) return PageTier::kStore;
+  if (disk_ == nullptr) return PageTier::kPeer;
+  const DiskCacheStatistics disk = disk_->get_statistics();
+  return disk.capacity_bytes > 0 && !disk.is_suspended && disk.owned_bytes >= disk.live_bytes ? PageTier::kDisk
+                                                                                              : PageTier::kPeer;
+}
+
+bool Adopter::should_stop_disk_reads(const Root& root, TimePoint start_time) const {
+  const TimePoint now = get_current_time();
+  if (now < start_time + kMinDiskWarmingTime) return false;
+  // A slow disk must not cause the timeout of the warming either.
+  return roots_.get_newest_root()->checkpoint.id != root.checkpoint.id ||
+         now + warming_timeout_ / kLastAttemptDivisor >= warming_deadline_.value_or(kNoDeadline);
 }
 
 Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Snapshot& snapshot,
@@ -227,16 +246,21 @@ Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vect
   for (Future<Result<PageList>>& page_list : page_lists) {
     const Result<PageList> pages = co_await page_list;
     if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
-    // Such an overlay has taken the cache's memory, and only the adoption returns it.
-    if (pages && !is_overlay_over_limit())
-      co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
+    if (pages) co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
     changes.apply_manifest(std::move(manifests.front()));
     manifests = manifests.subspan(1);
   }
   const TimePoint wait_start_time = get_current_time();
-  FSTORE_CO_RETURN_IF_ERROR(co_await filled);
+  TaskGroup early_reads;
+  while (!filled.is_ready()) {
+    early_reads.spawn(warmer.read_arrived_pages(pacing_period_));
+    co_await filled.wait_until_ready(get_current_time() + kLogPollInterval);
+  }
+  FSTORE_CO_RETURN_IF_ERROR(filled.take_value());
   engine_.get_background_times().pack_wait.record_duration(get_current_time() - wait_start_time);
-  co_return co_await warmer.fetch_remaining_pages(changes, deadline, pacing_period_);
+  FSTORE_CO_RETURN_IF_ERROR(co_await warmer.fetch_remaining_pages(changes, deadline, pacing_period_));
+  co_await early_reads.join();
+  co_return Status();
 }
 
 }  // namespace fstore

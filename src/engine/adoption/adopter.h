@@ -43,6 +43,10 @@ class Adopter {
   Task<Status> restart_from_checkpoint(const Root& root);
   Task<Result<Catalog>> read_full_catalog(const Root& root);
   Task<Status> adopt_checkpoint(const Root& root);
+  // The fastest tier that is expected to get all packs of the next checkpoint.
+  [[nodiscard]] PageTier predict_pack_tier() const;
+  // For the adoption of `root`, which began at `start_time`.
+  [[nodiscard]] bool should_stop_disk_reads(const Root& root, TimePoint start_time) const;
   Task<Result<Catalog>> read_changes_and_warm(const Root& root, const Snapshot& snapshot, CheckpointWarmer& warmer);
   // Moves each manifest into `changes` and removes it from `manifests`, so that it can be cancelled at any point.
   Task<Status> warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,

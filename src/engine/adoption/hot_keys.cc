@@ -10,14 +10,21 @@ HotKeys::HotKeys(std::span<const PageKey> pages, PageLoader& loader) {
     const CachedPage* page = loader.peek_entry(key);
     if (page == nullptr || page->get_kind() != EntryKind::kLeaf) continue;
     const PageView leaf = page->get_view();
-    for (size_t index = 0; index < leaf.get_entry_count(); ++index) keys_.push_back(leaf.get_key(index));
+    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
+      const Row row = leaf.get_row(index);
+      entries_.push_back({row.key, get_stored_size(row)});
+    }
   }
-  std::ranges::sort(keys_);
+  std::ranges::sort(entries_, {}, &Entry::key);
 }
 
-bool HotKeys::intersects_range(std::string_view first_key, std::optional<std::string_view> end_key) const {
-  const auto key = std::ranges::lower_bound(keys_, first_key);
-  return key != keys_.end() && (!end_key || *key < *end_key);
+size_t HotKeys::count_bytes(std::string_view first_key, std::optional<std::string_view> end_key) const {
+  size_t byte_count = 0;
+  for (auto entry = std::ranges::lower_bound(entries_, first_key, {}, &Entry::key);
+       entry != entries_.end() && (!end_key || entry->key < *end_key); ++entry) {
+    byte_count += entry->row_bytes;
+  }
+  return byte_count;
 }
 
 }  // namespace fstore

@@ -9,17 +9,21 @@
 
 namespace fstore {
 
-// The keys in those of some pages that readers have hit. A new leaf counts as hot if it holds one of them.
+// The keys in those of some pages that readers have hit.
 class HotKeys {
  public:
   // `loader` is in Mode::kBackground, and outlives this object.
   HotKeys(std::span<const PageKey> pages, PageLoader& loader);
 
-  // `end_key` is exclusive.
-  [[nodiscard]] bool intersects_range(std::string_view first_key, std::optional<std::string_view> end_key) const;
+  // The stored size of their rows in a range. `end_key` is exclusive.
+  [[nodiscard]] size_t count_bytes(std::string_view first_key, std::optional<std::string_view> end_key) const;
 
  private:
-  std::vector<std::string_view> keys_;  // Sorted. They point into the loader's pages.
+  struct Entry {
+    std::string_view key;  // It points into one of the loader's pages.
+    size_t row_bytes;
+  };
+  std::vector<Entry> entries_;  // Sorted by key.
 };
 
 }  // namespace fstore

@@ -12,6 +12,23 @@ using Admission = PageCache::Admission;
 
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
 
+// The key range of a step's last leaf extends over the rows that later steps merge. Each source is therefore cut off
+// where it alone has more leaves than one page can hold.
+void limit_last_leaf(std::span<const Tree> sources, PendingNode<size_t>& leaf, PageLoader& loader) {
+  for (const Tree& source : sources) {
+    std::optional<std::string_view> end_key;
+    size_t byte_count = 0;
+    walk_tree({source.root, leaf.lower_key, leaf.upper_key}, [&](const TreeNode& node) {
+      if (!end_key && byte_count > kMaxPageBytes) end_key = node.lower_key;
+      if (end_key) return PageView();
+      if (!node.is_leaf()) return loader.peek_page(node.subtree.page);
+      if (node.lower_key > leaf.lower_key) byte_count += node.subtree.page.get_plain_length();
+      return PageView();
+    });
+    if (end_key) leaf.upper_key = std::string(*end_key);
+  }
+}
+
 }  // namespace
 
 Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes,
@@ -29,16 +46,12 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
 
   size_t budget_bytes = std::max(recent_row_budget_bytes, kMinRecentRowBudgetBytes);
   logged_row_leaves_.insert(logged_row_leaves_.end(), run_row_leaves_.begin(), run_row_leaves_.end());
-  for (const PageReference& leaf : logged_row_leaves_) {
-    if (leaf.get_plain_length() > budget_bytes) continue;
-    budget_bytes -= leaf.get_plain_length();
+  for (const NewPage& leaf : logged_row_leaves_) {
+    if (leaf.reference.get_plain_length() > budget_bytes) continue;
+    budget_bytes -= leaf.reference.get_plain_length();
     warm_leaves_.push_back(leaf);
   }
-  TaskGroup tasks;
-  Future<Status> hot = tasks.spawn(fetcher_.warm_pages(std::move(hot_leaves_), Admission::kEncoded, deadline_));
-  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.warm_pages(std::move(warm_leaves_), Admission::kProbation, deadline_));
-  FSTORE_CO_RETURN_IF_ERROR(co_await hot);
-  co_return Status();
+  co_return co_await fetcher_.warm_pages(std::move(warm_leaves_), deadline_);
 }
 
 // Fetches the new interior pages of all tables together.
@@ -54,13 +67,15 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_root}, index);
   while (!parents.is_empty()) {
     const std::vector<NewSubtree> batch = parents.take_batch(NewPageFetcher::kMaxBatchBytes);
-    std::vector<PageReference> references;
-    references.reserve(batch.size());
-    for (const NewSubtree& parent : batch) references.push_back(parent.subtree.page);
-    PageFetcher::Pages pages = co_await fetcher_.fetch_pages(std::move(references), Admission::kEncoded, deadline_);
-    FSTORE_CO_RETURN_IF_ERROR(pages);
     PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
-    for (PagePointer& page : *pages) loader.pin_page(std::move(page));
+    std::vector<NewPage> missing_pages;
+    for (const NewSubtree& parent : batch) {
+      if (loader.peek_page(parent.subtree.page)) continue;
+      missing_pages.push_back({parent.subtree.page, Admission::kEncoded, tables[parent.context].read_count});
+    }
+    std::vector<PagePointer> pages;
+    FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.warm_pages(std::move(missing_pages), deadline_, {}, &pages));
+    for (PagePointer& page : pages) loader.pin_page(std::move(page));
     for (const NewSubtree& parent : batch) {
       const PageView page = loader.peek_page(parent.subtree.page);
       if (!page || page.is_leaf()) continue;
@@ -102,7 +117,11 @@ MergeWarmer::LocalRows MergeWarmer::collect_local_rows(const Tree& tree, bool is
   return local;
 }
 
-Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, Pacer& pacer) {
+Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<NewSubtree> leaves, Pacer& pacer) {
+  PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
+  if (table.logged_rows.empty()) {
+    limit_last_leaf(table.old_trees.sources, *std::ranges::max_element(leaves, {}, &NewSubtree::lower_key), loader);
+  }
   // A step has a small part of its sources' keys.
   TreeNode range = leaves.front().get_node();
   for (const NewSubtree& leaf : leaves) {
@@ -110,7 +129,6 @@ Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSub
     range.lower_key = std::min(range.lower_key, node.lower_key);
     if (range.upper_key) range.upper_key = node.upper_key ? std::max(range.upper_key, node.upper_key) : std::nullopt;
   }
-  PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
   std::vector<PageKey> old_leaves;
   const auto add_old_leaf = [&](const PageReference& leaf) { old_leaves.push_back(leaf.key); };
   for (const Tree& source : table.old_trees.sources) visit_input_leaves(source, true, range, loader, add_old_leaf);
@@ -126,9 +144,13 @@ Task<> MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSub
 void MergeWarmer::warm_leaf(const MergedTable& table, const TreeNode& leaf, const HotKeys& hot_keys,
                             Admission hot_admission, PageLoader& loader) {
   const PageReference& reference = leaf.subtree.page;
-  const bool is_hot = hot_keys.intersects_range(leaf.lower_key, leaf.upper_key);
   const bool is_optional = cache_.get_free_bytes() == 0 && !loader.needs_store(reference);
+  // Otherwise one hit on a run's leaf would make every leaf hot that its rows are scattered over.
+  const size_t max_cold_bytes = is_optional ? reference.get_plain_length() / 2 : 0;
+  const bool is_hot = hot_keys.count_bytes(leaf.lower_key, leaf.upper_key) > max_cold_bytes;
   if ((is_optional && !is_hot) || cache_.contains_page(reference.key)) return;
+  const NewPage page{reference, is_hot ? Admission::kEncoded : Admission::kProbation, table.read_count};
+  if (is_hot && fetcher_.get_pack_tier() == PageTier::kDisk) return warm_leaves_.push_back(page);
   const LocalRows target = collect_local_rows(table.old_trees.target, false, leaf, loader);
   if (is_optional && !target.is_complete) return;
   const std::span<const Row> logged_rows = leaf.select_rows(table.logged_rows);
@@ -146,12 +168,10 @@ void MergeWarmer::warm_leaf(const MergedTable& table, const TreeNode& leaf, cons
     cache_.insert_page(CachedPage::create(reference.key, bytes), is_hot ? hot_admission : Admission::kProbation);
   } else if (is_optional) {
     return;
-  } else if (is_hot) {
-    hot_leaves_.push_back(reference);
-  } else if (!target.rows.empty()) {
-    warm_leaves_.push_back(reference);
+  } else if (is_hot || !target.rows.empty()) {
+    warm_leaves_.push_back(page);
   } else {
-    (logged_rows.empty() ? run_row_leaves_ : logged_row_leaves_).push_back(reference);
+    (logged_rows.empty() ? run_row_leaves_ : logged_row_leaves_).push_back(page);
   }
 }
 

@@ -20,6 +20,7 @@ using PageKeySet = boost::unordered_flat_set<PageKey>;
 struct MergedTable {
   MergeTrees old_trees;
   Subtree new_root;              // Of the target. A level above 0 need not be exact.
+  uint32_t read_count;           // See NewPage.
   std::vector<Row> logged_rows;  // The rows that the new target has and `old_trees` lack, sorted by key.
 };
 
@@ -30,8 +31,8 @@ struct MergedTable {
 // source. A leaf that holds only rows which were local because they were written recently is fetched within a byte
 // budget, since one scattered write would otherwise cost a whole leaf.
 //
-// Without spare memory, a leaf that a disk holds is only rebuilt, and only if it is hot: fetching it would cost more
-// device reads than it saves. See journal/adoption-lag.md.
+// Without spare memory, a leaf that a disk holds is warmed only if most of it is hot. It is then read from the node's
+// own disk cache, whose new packs are usually still in memory, or rebuilt. See journal/adoption-lag.md.
 class MergeWarmer {
  public:
   // The sets hold the pages that the merges wrote and replaced, and outlive the warmer.
@@ -58,7 +59,7 @@ class MergeWarmer {
   void visit_input_leaves(const Tree& tree, bool is_source, const TreeNode& range, PageLoader& loader,
                           absl::FunctionRef<void(const PageReference&)> visit) const;
   LocalRows collect_local_rows(const Tree& tree, bool is_source, const TreeNode& range, PageLoader& loader) const;
-  Task<> warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, Pacer& pacer);
+  Task<> warm_leaves(const MergedTable& table, std::span<NewSubtree> leaves, Pacer& pacer);
   void warm_leaf(const MergedTable& table, const TreeNode& leaf, const HotKeys& hot_keys,
                  PageCache::Admission hot_admission, PageLoader& loader);
 
@@ -67,11 +68,10 @@ class MergeWarmer {
   const PageKeySet& new_pages_;
   const PageKeySet& obsolete_pages_;
   const TimePoint deadline_;
-  // The leaves that could not be rebuilt, by the warmest rows that they hold.
-  std::vector<PageReference> hot_leaves_;
-  std::vector<PageReference> warm_leaves_;
-  std::vector<PageReference> logged_row_leaves_;
-  std::vector<PageReference> run_row_leaves_;
+  // The leaves to fetch. Those that hold only recently written rows share a budget.
+  std::vector<NewPage> warm_leaves_;
+  std::vector<NewPage> logged_row_leaves_;
+  std::vector<NewPage> run_row_leaves_;
 };
 
 }  // namespace fstore

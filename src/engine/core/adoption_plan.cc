@@ -33,7 +33,8 @@ AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& chan
     const TableHandle* handle = snapshot.handles.find(table);
     const bool is_unchanged = handle != nullptr ? handle->descriptor == entry.descriptor : entry.descriptor.is_empty();
     if (is_unchanged || dropped_tables.contains(table)) continue;
-    plan.handles.insert_or_assign(table, new TableHandle(entry.descriptor));
+    plan.handles.insert_or_assign(table,
+                                  new TableHandle(entry.descriptor, handle != nullptr ? handle->reads : ReadHistory()));
     ++plan.replaced_handle_count;
   }
   if (has_expired(plan.min_deadline_ms, snapshot.log_time_ms))

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "engine/core/persistent_map.h"
 #include "runtime/base/prefetch.h"
@@ -41,6 +42,7 @@ struct Memtable::Node {
 
   std::atomic<const Version*> newest = nullptr;
   std::atomic<const Node*> previous = nullptr;  // On the lowest level. The first node has the head.
+  const Node* created_before = nullptr;         // In any table. Heads are left out.
   TableId table = kNoTable;
   uint32_t key_length = 0;
   uint32_t height = 0;
@@ -187,6 +189,8 @@ Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view ke
   while (height < kMaxHeight && height_random_() % kBranchingFactor == 0) ++height;
   Node* next = node;
   node = create_node(table, key, height);
+  ++row_count_;
+  node->created_before = std::exchange(last_created_node_, node);
   node->previous.store(path[0], std::memory_order_relaxed);
   for (size_t level = 0; level < height; ++level) {
     node->get_links()[level].store(path[level]->get_next(level), std::memory_order_relaxed);
@@ -232,6 +236,12 @@ std::vector<Row> Memtable::collect_rows(TableId table) const {
   }
   return rows;
 }
+
+TableId Memtable::UnorderedCursor::get_table() const { return node_->table; }
+
+Row Memtable::UnorderedCursor::get_row() const { return node_->newest.load()->get_row(node_->get_key()); }
+
+void Memtable::UnorderedCursor::advance() { node_ = node_->created_before; }
 
 void* Memtable::allocate_bytes(size_t byte_count) {
   byte_count_.store(get_byte_count() + byte_count, std::memory_order_relaxed);

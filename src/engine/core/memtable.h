@@ -44,6 +44,19 @@ class Memtable {
     Direction direction_;
   };
 
+  // Visits the newest version of each row of a frozen memtable. It reads memory sequentially, unlike Cursor.
+  class UnorderedCursor {
+   public:
+    explicit UnorderedCursor(const Memtable& memtable) : node_(memtable.last_created_node_) {}
+    [[nodiscard]] bool is_at_row() const { return node_ != nullptr; }
+    [[nodiscard]] TableId get_table() const;
+    [[nodiscard]] Row get_row() const;
+    void advance();
+
+   private:
+    const Node* node_;
+  };
+
   // For the adding thread. Operations point into `segment_bytes`, which the memtable keeps alive.
   void retain_segment(SharedBytes segment_bytes);
   void add_row(const Operation& operation, Position position);
@@ -71,6 +84,7 @@ class Memtable {
   // 0 unless one of its records has set the log time.
   [[nodiscard]] uint64_t get_log_time_ms() const { return log_time_ms_; }
   [[nodiscard]] const std::vector<TableId>& get_written_tables() const { return written_tables_; }
+  [[nodiscard]] size_t get_row_count() const { return row_count_; }
   // The newest version of each of the table's rows, sorted by key.
   [[nodiscard]] std::vector<Row> collect_rows(TableId table) const;
 
@@ -104,6 +118,8 @@ class Memtable {
   std::atomic<size_t> byte_count_ = sizeof(Memtable);
   // On each level, the last node up to the one inserted last. Rows that arrive in order need no search.
   std::array<const Node*, kMaxHeight> insertion_path_{};
+  const Node* last_created_node_ = nullptr;
+  size_t row_count_ = 0;
   std::pmr::monotonic_buffer_resource arena_;
   std::minstd_rand height_random_{1};  // NOLINT(cert-msc51-cpp): heights need no unpredictability.
   std::vector<SharedBytes> segments_;

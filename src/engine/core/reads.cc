@@ -98,6 +98,7 @@ void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> 
   snapshot.handles.find_all({ids.data(), ids.size()}, handles.data());
   for (size_t index = 0; index < names.size(); ++index) {
     tables[index] = {ids[index], get_handle_trees(handles[index])};
+    if (handles[index] != nullptr) handles[index]->reads.record_read(snapshot.checkpoint.id);
     const std::span<const Tree> runs = tables[index].trees.runs;
     if (!runs.empty()) prefetch_bytes(runs.data(), runs.size_bytes());
   }

@@ -27,7 +27,7 @@ struct ResolvedTable {
   TableTrees trees;
 };
 
-// For up to kMaxBatchSize names. A table that does not exist has the id kNoTable.
+// For up to kMaxBatchSize names. A table that does not exist has the id kNoTable. The others count as read.
 void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables);
 
 struct RowQuery {

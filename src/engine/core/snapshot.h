@@ -5,6 +5,7 @@
 #include <span>
 
 #include "engine/core/memtable.h"
+#include "engine/core/read_history.h"
 #include "engine/core/table_names.h"
 #include "runtime/base/reclaimer.h"
 #include "storage/format/lease.h"
@@ -12,10 +13,12 @@
 
 namespace fstore {
 
-// A table's checkpointed rows. It is immutable, and shared by all snapshots until a checkpoint changes the table.
+// A table's checkpointed rows. They are immutable, and shared by all snapshots until a checkpoint changes the table.
 struct TableHandle : ReferenceCounted {
-  explicit TableHandle(TableDescriptor table_descriptor) : descriptor(std::move(table_descriptor)) {}
+  explicit TableHandle(TableDescriptor table_descriptor, const ReadHistory& earlier_reads = {})
+      : descriptor(std::move(table_descriptor)), reads(earlier_reads) {}
   TableDescriptor descriptor;
+  mutable ReadHistory reads;
 };
 
 using HandleMap = PersistentMap<TableId, TableHandle>;

@@ -14,6 +14,21 @@ class AdopterTest : public ClusterFixture {
 
   AdoptionSummary get_adoption_summary() { return get_engine(1).get_adoption_statistics().get_summary(); }
 
+  // Of the follower's trees.
+  size_t count_uncached_roots(std::optional<std::string_view> table = std::nullopt) {
+    const std::shared_ptr<const Snapshot> snapshot = get_snapshot(1);
+    const PageCache& cache = get_node(1).get_node().get_page_fetcher().get_cache();
+    size_t root_count = 0;
+    snapshot->handles.visit_from(0, [&](TableId id, const TableHandle& handle) {
+      if (table && snapshot->names.find_table(*table) != id) return true;
+      const TableDescriptor& descriptor = handle.descriptor;
+      for (const Tree& run : descriptor.runs) root_count += cache.contains_page(run.root.page.key) ? 0 : 1;
+      if (!descriptor.base.is_empty()) root_count += cache.contains_page(descriptor.base.root.page.key) ? 0 : 1;
+      return true;
+    });
+    return root_count;
+  }
+
   // Fails if the follower needs the store for any row of the table.
   void expect_table_is_warm(const std::string& table) {
     const auto& pack_reads = record_requests(1, kGet, "packs/");
@@ -133,6 +148,47 @@ TEST_F(AdopterTest, AdoptsWithoutPageList) {
   EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
 }
 
+TEST_F(AdopterTest, NodeWithDiskWarmsPagesOfArrivedPacksWhileAnotherIsLate) {
+  options_.node.primary.checkpoint.pack_bytes = 16 * kKiB;
+  start_cluster();
+  get_node(1).attach_disk(64 * kMiB);
+  restart_node(1);
+  fill_table("t", 5000, 'a');
+  wait_for_merges();
+  run_for(2s);
+  get_node(1).pause_executor(ExecutorRole::kAdoption);
+  fill_table("t", 400, 'b');
+  wait_for_checkpoint();
+  inject_fault(1, kGet, list_keys("packs/").back(), kHoldRequest);
+  const PageCache& cache = get_node(1).get_node().get_page_fetcher().get_cache();
+  const size_t used_bytes = cache.get_used_bytes();
+  get_node(1).resume_executor(ExecutorRole::kAdoption);
+  run_for(200ms);
+  EXPECT_LT(get_snapshot(1)->checkpoint.id, get_snapshot(0)->checkpoint.id);
+  EXPECT_GT(cache.get_used_bytes(), used_bytes + 48 * kKiB);
+}
+
+TEST_F(AdopterTest, FullCacheWarmsOnlyTablesThatClientsRead) {
+  options_.node.memory_cache_bytes = 512 * kKiB;
+  start_cluster();
+  get_node(1).attach_disk(64 * kMiB);
+  restart_node(1);
+  commit_write({"TABLE.CREATE", "read", "unread"});
+  for (const std::string table : {"t", "read", "unread"}) fill_table(table, 5000, 'a');
+  wait_for_merges();
+  for (size_t round = 0; round < 3; ++round) scan_table(1, "t");
+  ASSERT_TRUE(get_node(1).get_node().get_page_fetcher().get_cache().is_full());
+  run_read(1, {"ROW.GET", "read", make_key(0)});
+
+  for (size_t round = 0; round < 3; ++round) {  // Each new handle inherits the reads.
+    for (const std::string table : {"read", "unread"}) fill_table(table, 1, static_cast<char>('b' + round));
+    wait_for_checkpoint();
+    EXPECT_EQ(count_uncached_roots("read"), 0);
+    EXPECT_GT(count_uncached_roots("unread"), 0);
+  }
+  expect_table_is_warm("unread");
+}
+
 // The follower is two checkpoints behind, and its adoption executor is so slow that warming either takes 2 s.
 class StarvedAdopterTest : public AdopterTest {
  protected:
@@ -161,15 +217,28 @@ class StarvedAdopterTest : public AdopterTest {
   }
 };
 
-TEST_F(StarvedAdopterTest, NodeWithDiskStopsWarmingToCatchUp) {
+TEST_F(StarvedAdopterTest, NodeWithDiskStopsWarmingAtNextCheckpoint) {
   start_cluster();
   get_node(1).attach_disk(64 * kMiB);
   restart_node(1);
   run_for(2s);
   starve_adoption_behind_two_checkpoints();
-  ASSERT_TRUE(run_until([&] { return has_follower_caught_up(); }, 2s));
+  const uint64_t checkpoint_id = get_snapshot(0)->checkpoint.id;
+  put_row("key", "value");
+  ASSERT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint.id >= checkpoint_id; }, 2s));
   EXPECT_EQ(get_partial_warming_count(), 1);
   expect_table_is_warm(get_table_name(2 * kTableCount - 1));
+}
+
+TEST_F(StarvedAdopterTest, NodeWithDiskWarmsEveryPageWithoutNextCheckpoint) {
+  start_cluster();
+  get_node(1).attach_disk(64 * kMiB);
+  restart_node(1);
+  run_for(2s);
+  starve_adoption_behind_two_checkpoints();
+  ASSERT_TRUE(run_until([&] { return has_follower_caught_up(); }));
+  EXPECT_EQ(get_partial_warming_count(), 0);
+  EXPECT_EQ(count_uncached_roots(), 0);
 }
 
 TEST_F(StarvedAdopterTest, NodeWithoutDiskWarmsEveryPage) {
