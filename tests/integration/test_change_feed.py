@@ -1,12 +1,24 @@
 """LOG.READ on nodes that do not fail. tests/faults/test_change_feed_faults.py has the others."""
 
+from contextlib import closing
+
 import pytest
 
 from harness.client import WAIT, Client
+from harness.cluster import Cluster
 from harness.feed import list_changes, read_feed, replay_records
 from harness.router import start_router
 from harness.transfer import SHORT_RETENTION, read_tables, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(binary, tmp_path_factory, pytestconfig):
+    """It has a history, without which any checkpoint can make a cursor expire."""
+    with closing(Cluster(binary, tmp_path_factory.mktemp("feed"), pytestconfig.getoption("--store"))) as cluster:
+        cluster.start_primary(write_timeout="60s", create_history="24h")
+        cluster.start_follower()
+        yield cluster
 
 
 def get_position(client):
