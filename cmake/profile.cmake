@@ -16,6 +16,10 @@ else()
   # The compiler does not report the profile as a dependency, so its hash is part of the command.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${profile_path})
   file(MD5 ${profile_path} profile_hash)
+  # With a relative path, checkouts share compiler cache entries. Only Ninja runs every command in one directory.
+  if(CMAKE_GENERATOR STREQUAL "Ninja")
+    file(RELATIVE_PATH profile_path ${CMAKE_BINARY_DIR} ${profile_path})
+  endif()
   # Without -pgso=false, code that the training rarely ran would be optimized for size.
   list(APPEND profile_options -fprofile-use=${profile_path} -DFSTORE_PROFILE_HASH=${profile_hash} -Wno-backend-plugin
        "SHELL:-mllvm -pgso=false")
