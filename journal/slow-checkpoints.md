@@ -66,4 +66,17 @@ a run without it had 1.00 checkpoints a second for 150 s, and 0.75 to 0.78 devic
 
 With `--busy-percent 75`, the other processes leave 2 CPUs of the 3.4 that the primary needs. It then accepted 36,000 writes a second, and published 0.3 to 0.35 checkpoints. The old build was not measured there.
 In the chosen row above, the checkpoint thread alone takes 0.3 cores, and the three rounds of PUTs take 350 ms of each second. Building a checkpoint while the previous one uploads would be the next step.
-The run of 15 minutes was not made for this entry.
+
+## On an idle machine
+
+`bench/run.py checkpoint-rate` alternated d15ec166 and 631b39cd on 32 AMD EPYC vCPUs, with one tenant and a history of 20 s. The primary's 8 CPUs were 77 to 80% busy, and no request failed.
+This machine is faster than the one above, so the old build fell behind only a little in 80 s.
+
+| | d15ec166, 80 s each | 631b39cd, 80 s each | 631b39cd, 14 minutes |
+| --- | --- | --- | --- |
+| Checkpoints a second; in the worst sixth of the run | 0.94, 0.94, 0.96; 0.77, 0.77, 0.85 | 1.00, 1.00; 1.00 | 1.00; 1.00 |
+| Mean duration, ms | 989, 972, 957 | 683, 695 | 736 |
+| Cores of the checkpoint, flush and compaction threads | 0.89, 0.86, 0.85 | 0.76, 0.79 | 0.95 |
+| Bytes to a follower's disk per log byte | 2.8 | 2.7 | 3.4 |
+| Unmerged MiB at the end | 1 to 3 | 77, 74 | 61, and level from the first sixth on |
+| Read p99 at 1,000 reads/s, ms | 4.5, 2.9, 3.7 | 3.7, 5.3 | 4.0 |
