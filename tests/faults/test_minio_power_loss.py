@@ -28,7 +28,7 @@ def test_acknowledged_writes_survive(binary, tmp_path):
     require_program("minio")
     if not can_mount_pausable_disk():
         pytest.skip("needs the right to mount loop devices")
-    image_path, directory = tmp_path / "disk.img", tmp_path / "store"
+    image_path, copy_path, directory = tmp_path / "disk.img", tmp_path / "copy.img", tmp_path / "store"
     directory.mkdir()
     subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-N", "50000", image_path, "2G"], check=True)
     mount_command = ["mount", "-o", "loop", image_path, directory]
@@ -46,6 +46,10 @@ def test_acknowledged_writes_survive(binary, tmp_path):
             primary.kill()
             cluster.store.kill()
             subprocess.run(["umount", directory], check=True)
+            # A mount namespace that another test has created meanwhile keeps the stopped file system mounted, and
+            # mounting the same file would return it.
+            subprocess.run(["cp", "--sparse=always", image_path, copy_path], check=True)
+            copy_path.replace(image_path)
             subprocess.run(mount_command, check=True)
             cluster.store.restart()
             cluster.store.wait_until_serving()
