@@ -26,6 +26,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Subsystems and page sources](source-layout.md)
 - [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
 - [Warming from the new packs](warming-from-packs.md)
+- [Where the time goes at the peak](time-at-the-peak.md)
 - [The cost of adoption at the peak](adoption-cost.md)
 - [Checkpoints every 6 s in a long run](slow-checkpoints.md)
 

@@ -69,3 +69,5 @@ The new queue did not help: on an idle machine, together with other changes, it 
 
 That the log nodes are the cause is inferred from these counts. Two runs on an idle machine would test it: one with their directories in a tmpfs, and one with `--no-peer-hedging`. A separate measurement of the device's reads with and without
 synced writes was spoiled by other load. Whether evenly spread packs make each flush slower was not examined either.
+
+**That was not the whole cause.** With the log nodes on a tmpfs, [both builds still failed reads](time-at-the-peak.md), and this one more often.
