@@ -70,8 +70,8 @@ The changes shortened adoption's wait, but took only 0.03 cores from those threa
 
 These are open, and none has been traced:
 
-- **The peak may have become worse.** The ranges of the failed reads overlap, and the worst run had 4% steal, but the new build has no good run. Its primary also reads far more from the store, which suggests that the follower
-  hedges more of its disk reads to it. Adoption now reads the disk too. Try `--no-peer-hedging` first.
+- **Whether the peak has become better or worse is not established.** The ranges of the failed reads overlap, and the worst run had 4% steal. On an idle Intel machine, single runs failed 457,000 reads with d15ec166 and 26,000 with the new build.
+  The primary's reads from the store rose in the table above. I guessed that the follower hedges more disk reads to it, but a run with `--no-peer-hedging` had them too, and failed 189,000 reads.
 - **Four followers on one device** fail reads without the log nodes on that device too, so those are not the whole cause. The new build was slow in all three runs, and the old one in one. With the log nodes on the device, an earlier
   state of the changes failed reads in three runs of three, and d15ec166 in two. The flight recorder blames fills.
 - **Single seconds exceed 5 ms** at 70% of the closed loop's rate.
