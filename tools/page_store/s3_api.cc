@@ -84,6 +84,8 @@ std::optional<ByteRange> parse_range(std::string_view text, uint64_t size) {
   return ByteRange{*first, *first >= size ? 0 : std::min(*last, size - 1) - *first + 1};
 }
 
+std::string format_date(std::time_t time) { return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(time)); }
+
 }  // namespace
 
 S3Result<S3Operation> parse_s3_operation(const HttpRequestHead& head, size_t max_object_size) {
@@ -126,9 +128,6 @@ S3Result<ObjectResponse> make_object_response(const HttpRequestHead& head, const
   if (range && range->length == 0) {
     return make_s3_error(416, "InvalidRange", fmt::format("the object has only {} bytes", metadata.size));
   }
-  const auto format_date = [](std::time_t time) {
-    return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(time));
-  };
   HttpResponse response{.headers = {{"date", format_date(std::time(nullptr))},
                                     {"etag", metadata.etag},
                                     {"last-modified", format_date(metadata.modification_time)}}};
@@ -189,7 +188,9 @@ tl::unexpected<HttpResponse> make_s3_error(int status, std::string_view code, st
   const pugi::xml_node root = document.append_child("Error");
   add_element(root, "Code", code);
   add_element(root, "Message", message);
-  return tl::unexpected(make_xml_response(status, document));
+  HttpResponse response = make_xml_response(status, document);
+  response.headers["date"] = format_date(std::time(nullptr));  // A client corrects its clock from it.
+  return tl::unexpected(std::move(response));
 }
 
 tl::unexpected<HttpResponse> make_s3_error(const Error& error) {

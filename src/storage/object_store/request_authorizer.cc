@@ -6,7 +6,7 @@
 
 namespace fstore {
 
-void RequestAuthorizer::authorize_request(HttpRequestHead& head, const std::string* body) {
+void RequestAuthorizer::authorize_request(HttpRequestHead& head, const std::string* body, std::chrono::system_clock::time_point now) {
   if (body != nullptr && !head.headers.contains(kPayloadHashHeader)) {
     const std::string& hash = head.headers.emplace(kPayloadHashHeader, compute_sha256(*body)).first->second;
     if (sends_checksum_header_)
@@ -15,7 +15,7 @@ void RequestAuthorizer::authorize_request(HttpRequestHead& head, const std::stri
   update_signer();
   if (!signer_) return;
   head.headers.emplace(kPayloadHashHeader, kUnsignedPayload);
-  signer_->sign_request(head, std::chrono::system_clock::now());
+  signer_->sign_request(head, now);
 }
 
 void RequestAuthorizer::authorize_expiring_request(HttpRequestHead& head, std::chrono::sys_seconds now,

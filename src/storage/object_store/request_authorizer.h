@@ -16,8 +16,8 @@ class RequestAuthorizer {
         region_(std::move(region)),
         sends_checksum_header_(sends_checksum_header) {}
 
-  // Precedes each attempt. `body` may be null.
-  void authorize_request(HttpRequestHead& head, const std::string* body);
+  // Precedes each attempt. `body` may be null. `now` is on the store's clock.
+  void authorize_request(HttpRequestHead& head, const std::string* body, std::chrono::system_clock::time_point now);
   // Replaces that for a request without a body that the store must refuse from `expiry_time` on. `head` has not been
   // authorized before. Both times are on the store's clock, and `expiry_time` is the later one.
   void authorize_expiring_request(HttpRequestHead& head, std::chrono::sys_seconds now,

@@ -159,9 +159,16 @@ Task<> RequestRunner::run_call(Call& call) {
 }
 
 Task<Result<HttpResponse>> RequestRunner::run_signed_attempt(Call& call, Duration& stall_timeout) {
-  options_.authorizer.authorize_request(call.request.head, call.request.body.get());
-  return get_body_size(call.request) >= kMinLargeUploadBytes ? run_large_upload(call, stall_timeout)
-                                                             : run_attempt(call, stall_timeout);
+  const uint64_t signing_time_ms = options_.store_clock->get_signing_time_ms(loop_.get_wall_time_ms(), BootClock::now());
+  options_.authorizer.authorize_request(call.request.head, call.request.body.get(),
+                                        std::chrono::sys_seconds() + 1ms * static_cast<int64_t>(signing_time_ms));
+  Task<Result<HttpResponse>> attempt = get_body_size(call.request) >= kMinLargeUploadBytes
+                                           ? run_large_upload(call, stall_timeout)
+                                           : run_attempt(call, stall_timeout);
+  Result<HttpResponse> response = co_await attempt;
+  if (response && reports_clock_skew(*response))
+    options_.store_clock->record_skew_refusal(signing_time_ms, parse_time_header(*response, "date"), BootClock::now());
+  co_return response;
 }
 
 Task<Result<HttpResponse>> RequestRunner::run_synced_attempt(Call& call, Duration& stall_timeout) {

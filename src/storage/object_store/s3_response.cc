@@ -13,6 +13,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxQuotedMessageSize = 200;
+constexpr std::string_view kClockSkewCode = "RequestTimeTooSkewed";
 
 struct S3Error {
   std::string s3_code;
@@ -24,6 +25,7 @@ ErrorCode classify_error(int status, std::string_view code) {
   if (status == 404 && code == "NoSuchKey") return ErrorCode::kNotFound;
   // MinIO also sends this while its drive is unavailable.
   if (code == "NoSuchBucket") return ErrorCode::kUnavailable;
+  if (code == kClockSkewCode) return ErrorCode::kUnavailable;  // The next attempt is signed with another clock.
   if (status == 416) return ErrorCode::kCorrupt;
   if (status == 501) return ErrorCode::kInvalidArgument;
   // The quota errors are those of Ceph and MinIO.
@@ -100,6 +102,10 @@ std::optional<uint64_t> parse_time_header(const HttpResponse& response, std::str
 bool reports_expired_request(const HttpResponse& response) {
   return response.status == 403 && !rejects_credentials(response) &&
          parse_error(response).error.message.find("has expired") != std::string::npos;
+}
+
+bool reports_clock_skew(const HttpResponse& response) {
+  return (response.status == 400 || response.status == 403) && parse_error(response).s3_code == kClockSkewCode;
 }
 
 bool may_reject_presigning(const HttpResponse& response) {

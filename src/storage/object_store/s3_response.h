@@ -26,6 +26,8 @@ Result<VersionListing> parse_version_list_response(const HttpResponse& response,
 std::optional<uint64_t> parse_time_header(const HttpResponse& response, std::string_view name);
 // True if the request arrived after its own expiry, as opposed to that of its credentials.
 bool reports_expired_request(const HttpResponse& response);
+// True if the time of the request's signature is too far from the store's clock.
+bool reports_clock_skew(const HttpResponse& response);
 // True if the store may have refused a request only because it is presigned.
 bool may_reject_presigning(const HttpResponse& response);
 // True if the credentials are unknown or expired, and false if they only lack a right.

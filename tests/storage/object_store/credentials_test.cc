@@ -22,7 +22,7 @@ TEST(RequestAuthorizerTest, SendsChecksumsAlsoWithoutCredentials) {
   RequestAuthorizer authorizer(std::make_shared<CredentialSource>(std::nullopt, nullptr), "us-east-1", true);
   HttpRequestHead head;
   const std::string body = "abc";
-  authorizer.authorize_request(head, &body);
+  authorizer.authorize_request(head, &body, {});
   EXPECT_EQ(head.headers,
             HttpFields({{"x-amz-checksum-sha256", "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="},
                         {"x-amz-content-sha256", "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}}));
@@ -34,7 +34,7 @@ TEST(RequestAuthorizerTest, RejectionReplacesTheCredentialsAndAMissingRightDoesN
       [](const std::stop_token& /*stop_token*/) { return ExpiringCredentials{{"new", "secret"}}; });
   RequestAuthorizer authorizer(source, "us-east-1", false);
   HttpRequestHead head;
-  authorizer.authorize_request(head, nullptr);
+  authorizer.authorize_request(head, nullptr, {});
   EXPECT_FALSE(authorizer.observe_response({403, {}, "<Error><Code>AccessDenied</Code></Error>"}, TimePoint(1s)));
   for (const Duration time : {2s, 5s}) {
     EXPECT_TRUE(authorizer.observe_response({400, {}, "<Error><Code>ExpiredToken</Code></Error>"}, TimePoint(time)));
@@ -42,7 +42,7 @@ TEST(RequestAuthorizerTest, RejectionReplacesTheCredentialsAndAMissingRightDoesN
   EXPECT_EQ(source->get_rejection_duration(), 3s);
 
   wait_until([&] { return source->get_version() > 1; });
-  authorizer.authorize_request(head, nullptr);
+  authorizer.authorize_request(head, nullptr, {});
   EXPECT_THAT(head.headers["authorization"], testing::HasSubstr("Credential=new/"));
   EXPECT_FALSE(head.headers.contains("x-amz-security-token"));
   authorizer.observe_response({200}, TimePoint(6s));

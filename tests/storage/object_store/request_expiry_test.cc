@@ -49,5 +49,17 @@ TEST(StoreClockEstimatorTest, RefusalOverridesBothClocksTemporarily) {
   EXPECT_EQ(clock.estimate_time_ms(kStoreTimeMs + 3'600'000, kNow + 1h), kStoreTimeMs + 3'600'000);
 }
 
+TEST(StoreClockEstimatorTest, SignsWithTheDateOfASkewRefusalUntilThatIsRefusedToo) {
+  constexpr uint64_t kWrongTimeMs = kStoreTimeMs + 2 * kErrorMs;
+  StoreClockEstimator clock;
+  clock.record_date(kWrongTimeMs, kNow);
+  EXPECT_EQ(clock.get_signing_time_ms(kStoreTimeMs, kNow), kStoreTimeMs);
+  clock.record_skew_refusal(kWrongTimeMs, kStoreTimeMs, kNow);
+  for (const uint64_t wall_time_ms : {kWrongTimeMs, kStoreTimeMs, uint64_t{0}})
+    EXPECT_EQ(clock.get_signing_time_ms(wall_time_ms, kNow + 1s), kStoreTimeMs + 1000);
+  clock.record_skew_refusal(kStoreTimeMs, kStoreTimeMs - 900, kNow);
+  EXPECT_EQ(clock.get_signing_time_ms(kWrongTimeMs, kNow), kWrongTimeMs);
+}
+
 }  // namespace
 }  // namespace fstore
