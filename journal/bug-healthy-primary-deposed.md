@@ -14,6 +14,6 @@
 
 **Cost.** After an exit, a takeover waits up to 0.3 s for a listed node that does not answer, and for the failover timeout if none does. After a store outage that only the primary does not recover from, the takeover comes up to 8 s later, or 28 s for a checkpoint. A busy primary on log nodes reads about one more object a second.
 
-**What remains.** With no third node, reset connections still look like an exit. On log nodes, trials start only 11 s into an outage, so a follower does not see one that has ended just before.
+**What remains.** With no third node, reset connections still look like an exit. [An outage that ends before the first trial](bug-short-outage-deposes-primary.md) was fixed later.
 
 **Tests.** `tests/faults/test_failure_detection.py`, `RoleMachineTest`, and in `QuorumLogTest`, `PartitionedFollowerDoesNotDeposeAPrimaryWhoseUploadIsSlow` and `FullStoreWithRoomForTrialsCausesNoTakeover`.

@@ -79,6 +79,21 @@ def test_slow_store_does_not_depose_a_primary_on_log_nodes(cluster):
     assert_term_lasts(cluster, 16)
 
 
+def test_outage_that_ends_before_the_first_trial_does_not_depose_the_primary(cluster):
+    """The outage ends after the second PUT of a pack, at 6 s. Trials start at 12 s, and the third PUT at 17 s."""
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True, use_proxies=True)
+    client = primary.connect()
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "orders"))
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/packs/", "count": 2})
+    follower.store_proxy.block()
+    position = client.write("ROW.PUT", "orders", "1001", "open")
+    cluster.page_store.wait_for_injections(2)
+    follower.store_proxy.heal()
+    follower.wait_for_checkpoint(position)
+    assert follower.has_info(role="follower", term=1)
+
+
 def test_follower_whose_logins_are_delayed_does_not_take_over(cluster):
     """The primary takes frequent logins with a wrong password for guesses, and delays each by a second."""
     secure = SecureCluster(cluster)

@@ -5,6 +5,7 @@
 #include "cluster/node/exit_check.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
+#include "storage/metadata/store_challenge.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
 
@@ -17,6 +18,7 @@ constexpr int kTrialsPerTimeout = 4;
 // After the end of the log is found, which takes longer than the read of the nodes' addresses.
 constexpr Duration kExitCheckTimeout = 400ms;
 constexpr Duration kPartitionReportInterval = 1s;
+constexpr Duration kStoreProbeInterval = 1s;
 // Besides the silence, a pause of expiry covers the primary's last cut, and this many sequential requests of the
 // candidate.
 constexpr Duration kLastCutDelay = 2s;
@@ -139,6 +141,18 @@ Task<> Candidate::store_partition_report(Duration silence_timeout, Reachability 
       report_duration_ = get_current_time() - start_time;
   }
   co_await sleep_for(kPartitionReportInterval);
+}
+
+void Candidate::start_store_probe(uint64_t random_bits) {
+  if (probe_tasks_.get_task_count() == 0) probe_tasks_.spawn(probe_store(random_bits));
+}
+
+Task<> Candidate::probe_store(uint64_t random_bits) {
+  const TimePoint start_time = probe_start_time_.emplace(get_current_time());
+  const Result<Challenge> challenge = co_await write_challenge(replica_.store, random_bits);
+  probe_start_time_.reset();
+  if (challenge) std::ignore = replica_.store.delete_object(get_challenge_key(challenge->object_id));
+  co_await sleep_until(start_time + kStoreProbeInterval);
 }
 
 bool Candidate::is_fresh() const {

@@ -25,6 +25,8 @@ class Candidate {
                                 Reachability min_vetoing_reachability);
   // Stores a PartitionReport in the background, unless it has just done so.
   void report_partition(Duration silence_timeout, Reachability min_vetoing_reachability);
+  // Writes a small object in the background, unless it has just done so.
+  void start_store_probe(uint64_t random_bits);
   Task<Status> wait_for_suspension(LogSubscriber& subscriber);
 
   // Why the store cannot hold a database, if its check has shown that.
@@ -34,11 +36,14 @@ class Candidate {
   // When prepare_takeover() last found a new veto, and when it last failed to confirm an exit.
   [[nodiscard]] TimePoint get_veto_time() const { return veto_time_; }
   [[nodiscard]] TimePoint get_exit_refutation_time() const { return exit_refutation_time_; }
+  // Set while the PUT of start_store_probe() is in flight.
+  [[nodiscard]] std::optional<TimePoint> get_probe_start_time() const { return probe_start_time_; }
 
  private:
   Task<> check_exit();
   Task<> check_silence(uint64_t reported_sequence, Reachability min_vetoing_reachability);
   Task<> store_partition_report(Duration silence_timeout, Reachability min_vetoing_reachability);
+  Task<> probe_store(uint64_t random_bits);
   [[nodiscard]] bool is_fresh() const;
   Future<Status> start_catalog_check();
   Task<> check_catalog(Promise<Status> promise);
@@ -54,6 +59,8 @@ class Candidate {
   TimePoint veto_time_ = kDistantPast;
   TimePoint exit_refutation_time_ = kDistantPast;
   Duration report_duration_{};  // Of the last PUT of a PartitionReport.
+  std::optional<TimePoint> probe_start_time_;
+  TaskGroup probe_tasks_;
   TaskGroup report_tasks_;
   TaskGroup tasks_;
   TaskGroup checkpoint_tasks_;

@@ -80,6 +80,7 @@ Task<> RoleDriver::run() {
       components_.follower->get_subscriber().request_switchover();
     if (machine_.should_report_partition())
       candidate_.report_partition(machine_.get_silence_timeout(), get_min_vetoing_reachability());
+    if (machine_.should_probe_store()) candidate_.start_store_probe(random_());
     if (components_.primary && machine_.get_state() != kLeading &&
         !components_.primary->get_sequencer().has_unanswered_writes()) {
       components_.publisher->announce_suspended_writes(is_draining_);
@@ -99,6 +100,8 @@ RoleObservation RoleDriver::make_observation() const {
     result.can_fail_over = !candidate_.get_store_violation() && !is_unclaimed_standby(*root);
     result.log_sequence = snapshot->get_end_sequence();
     result.log_position = snapshot->point.position;
+    result.stored_position = replica_.engine.get_stored_position();
+    result.probe_start_time = candidate_.get_probe_start_time();
   }
   if (components_.primary) {
     result.switchover_request_time = components_.publisher->get_switchover_request_time();

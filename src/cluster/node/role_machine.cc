@@ -94,7 +94,7 @@ bool RoleMachine::handle_event(RoleEvent event, const RoleObservation& observati
     return row.source == state_ && row.event == event && (row.guard == nullptr || (this->*row.guard)());
   });
   if (transition == transitions.end()) return false;
-  if (state_ == kComparing) record_trial_duration();
+  if (state_ == kComparing) record_trial_duration(get_state_age());
   if (transition->action != nullptr) (this->*transition->action)();
   state_ = transition->target;
   entry_time_ = observed_.now;
@@ -115,12 +115,16 @@ void RoleMachine::record_observation(const RoleObservation& observation) {
   if (state_ == kStarting) initial_term_ = observation.term;
   if (state_ == kFollowing && observation.contact_time > entry_time_) lost_term_count_ = 0;
   if (observation.has_unanswered_writes || !observation.is_draining) busy_time_ = now;
+  if (observation.stored_position != observed_.stored_position || observed_.stored_position >= observed_.log_position) {
+    stored_time_ = now;
+  }
   observed_ = observation;
+  if (observation.probe_start_time) record_trial_duration(now - *observation.probe_start_time);
 }
 
-void RoleMachine::record_trial_duration() {
-  if (get_state_age() < kMinRequestTimeout) return;
-  slow_trial_duration_ = get_state_age();
+void RoleMachine::record_trial_duration(Duration duration) {
+  if (duration < kMinRequestTimeout) return;
+  slow_trial_duration_ = duration;
   slow_trial_end_time_ = observed_.now;
 }
 
@@ -131,6 +135,11 @@ bool RoleMachine::should_report_partition() const {
   return state_ < kRequesting && observed_.can_fail_over && !observed_.is_draining &&
          record_time_ > std::max(watch_start_time_, observed_.contact_time) + timeout_ / 3 &&
          observed_.now < record_time_ + timeout_;
+}
+
+bool RoleMachine::should_probe_store() const {
+  return state_ == kFollowing && observed_.can_fail_over && !observed_.is_draining &&
+         ((observed_.stall && observed_.stall->is_background) || observed_.now - stored_time_ >= kMinRequestTimeout);
 }
 
 TimePoint RoleMachine::get_silence_deadline() const {

@@ -73,6 +73,8 @@ struct RoleObservation {
   Term failed_term_count = 0;  // The terms after the last one with a checkpoint.
   uint64_t log_sequence = 0;
   Position log_position = 0;
+  Position stored_position = 0;
+  std::optional<TimePoint> probe_start_time;  // Of the running probe; see should_probe_store().
 
   // What this node has received from the primary of `term`.
   TimePoint contact_time = kDistantPast;
@@ -116,6 +118,9 @@ class RoleMachine {
   [[nodiscard]] bool should_request_suspension() const;
   // True if only the log shows that the primary runs.
   [[nodiscard]] bool should_report_partition() const;
+  // True if background work of the primary has stalled, but not yet for long enough to start trials. The cause may be
+  // an outage of the store that ends before then, so a small PUT has to look for it.
+  [[nodiscard]] bool should_probe_store() const;
   // For how long the log has to stand still before a takeover.
   [[nodiscard]] Duration get_silence_timeout() const;
   [[nodiscard]] bool should_abandon_claim() const { return !has_term_changed() && !has_takeover_reason(); }
@@ -131,7 +136,7 @@ class RoleMachine {
 
   static std::span<const Transition> list_transitions();
   void record_observation(const RoleObservation& observation);
-  void record_trial_duration();
+  void record_trial_duration(Duration duration);
 
   [[nodiscard]] Duration get_state_age() const { return observed_.now - entry_time_; }
   [[nodiscard]] TimePoint get_silence_deadline() const;
@@ -171,10 +176,11 @@ class RoleMachine {
   TimePoint watch_start_time_;          // When the term last advanced, or this node could not have noticed progress.
   TimePoint progress_time_;             // That time, or when the log last advanced.
   TimePoint record_time_;               // When the log last got a record, which vetoes and cuts lack.
+  TimePoint stored_time_;               // When the stored log last advanced, or had every applied record.
   TimePoint busy_time_ = kDistantPast;  // When the node last had unanswered writes, or was not draining.
   uint64_t lost_term_count_ = 0;
   std::optional<TimePoint> first_passed_trial_time_;  // When the first of consecutive ones ended.
-  // Of the last trial that took long enough to have met an unanswered request.
+  // Of the last trial or probe that took long enough to have met an unanswered request.
   Duration slow_trial_duration_{};
   TimePoint slow_trial_end_time_ = kDistantPast;
 

@@ -30,6 +30,15 @@ Task<Status> check_recoverable(quorum::MemberLinks& links, std::shared_ptr<const
                                                              get_current_time() + kMemberTimeout);
 }
 
+// The takeover continues after the wait whatever its outcome, so no other node could finish one sooner.
+Task<> wait_for_restoration(Future<bool>& restoration, std::function<void()> on_progress) {
+  const TimePoint deadline = get_current_time() + kRestorationTimeout;
+  while (!restoration.is_ready() && get_current_time() < deadline) {
+    on_progress();
+    co_await restoration.wait_until_ready(std::min(deadline, get_current_time() + kHeartbeatInterval));
+  }
+}
+
 }  // namespace
 
 Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
@@ -56,7 +65,7 @@ Task<Result<LogEnd>> QuorumLog::seal_earlier_terms(SealRequest request) {
     for (; root->term == claim.term; root = replica_.roots.get_newest_root()) {
       co_await new_end.wait_until_ready(get_current_time() + kRootPollInterval);
       if (new_end.is_ready()) {
-        co_await restoration.wait_until_ready(get_current_time() + kRestorationTimeout);
+        co_await wait_for_restoration(restoration, on_progress);
         co_return new_end.take_value();
       }
       std::ignore = co_await replica_.roots.read_root();

@@ -45,8 +45,8 @@ struct SealRequest {
   std::optional<ReportedLogEnd> reported_end;  // Only if it still held when the claim was stored.
   // Nothing is written before this has resumed. It may be called repeatedly.
   absl::AnyInvocable<Task<>()> wait_for_verified_claim;
-  // Called when the known end of the log has advanced, never for a retry. Other nodes replace a node whose takeover
-  // makes no progress.
+  // Called when the known end of the log has advanced, and during a bounded wait for optional work, but never for a
+  // retry. Other nodes replace a node whose takeover makes no progress.
   std::function<void()> on_progress;
   uint64_t predecessor_nonce = 0;
 };

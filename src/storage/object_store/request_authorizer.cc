@@ -6,7 +6,8 @@
 
 namespace fstore {
 
-void RequestAuthorizer::authorize_request(HttpRequestHead& head, const std::string* body, std::chrono::system_clock::time_point now) {
+void RequestAuthorizer::authorize_request(HttpRequestHead& head, const std::string* body,
+                                          std::chrono::system_clock::time_point now) {
   if (body != nullptr && !head.headers.contains(kPayloadHashHeader)) {
     const std::string& hash = head.headers.emplace(kPayloadHashHeader, compute_sha256(*body)).first->second;
     if (sends_checksum_header_)

@@ -159,7 +159,8 @@ Task<> RequestRunner::run_call(Call& call) {
 }
 
 Task<Result<HttpResponse>> RequestRunner::run_signed_attempt(Call& call, Duration& stall_timeout) {
-  const uint64_t signing_time_ms = options_.store_clock->get_signing_time_ms(loop_.get_wall_time_ms(), BootClock::now());
+  const uint64_t signing_time_ms =
+      options_.store_clock->get_signing_time_ms(loop_.get_wall_time_ms(), BootClock::now());
   options_.authorizer.authorize_request(call.request.head, call.request.body.get(),
                                         std::chrono::sys_seconds() + 1ms * static_cast<int64_t>(signing_time_ms));
   Task<Result<HttpResponse>> attempt = get_body_size(call.request) >= kMinLargeUploadBytes

@@ -43,7 +43,8 @@ uint64_t StoreClockEstimator::estimate_time_ms(uint64_t wall_time_ms, TimePoint 
   return wall_time_ms + static_cast<uint64_t>(offset_ms - wall_offset_ms);
 }
 
-void StoreClockEstimator::record_skew_refusal(uint64_t signing_time_ms, std::optional<uint64_t> date_ms, TimePoint now) {
+void StoreClockEstimator::record_skew_refusal(uint64_t signing_time_ms, std::optional<uint64_t> date_ms,
+                                              TimePoint now) {
   const bool is_explained = date_ms && std::abs(static_cast<int64_t>(*date_ms - signing_time_ms)) > kAcceptedSkewMs;
   const MutexLock lock(mutex_);
   signing_offset_ms_ = is_explained ? std::optional(compute_offset_ms(*date_ms, now)) : std::nullopt;

@@ -164,6 +164,29 @@ TEST_F(QuorumLogTest, TakeoverRecoversWritesThatTheStoreLacks) {
   EXPECT_LT(write_rows(10), kStoreLatency / 4);
 }
 
+class ShortFailoverTimeoutTest : public QuorumLogTest {
+ protected:
+  ShortFailoverTimeoutTest() {
+    options_.node.failover_timeout = 500ms;
+    options_.roles[2] = StartupRole::kPromotableFollower;
+  }
+};
+
+TEST_F(ShortFailoverTimeoutTest, CandidateThatWaitsForTheRestorationOfASegmentIsNotDeposed) {
+  write_rows(5);
+  wait_for_checkpoint();
+  const size_t key_count = list_keys(kFirstTermLog).size();
+  write_rows(60);
+  const std::string lost_key = list_keys(kFirstTermLog).at(key_count);
+  get_node(0).crash();
+  get_bucket().delete_object(lost_key);
+  for (const size_t index : {1, 2}) inject_fault(index, kPut, lost_key, kHoldRequest);
+  run_for(10s);
+  EXPECT_EQ(get_store(1).get_held_request_count() + get_store(2).get_held_request_count(), 1);
+  EXPECT_EQ(read_stored_root().term, 2);
+  write_rows(1);
+}
+
 TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
   write_unstored_rows();
   for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();

@@ -151,6 +151,20 @@ TEST_F(RoleMachineTest, StallHasToOutlastTheRequestTimeoutIfATrialWasUnansweredT
   EXPECT_EQ(pass_trials(250ms), 11s);
 }
 
+TEST_F(RoleMachineTest, StallHasToOutlastTheRequestTimeoutIfAProbeWasUnansweredBeforeTheTrials) {
+  observation_.log_position = 1;
+  run_for(900ms);
+  EXPECT_FALSE(machine_.should_probe_store());
+  run_for(200ms);
+  ASSERT_TRUE(machine_.should_probe_store());
+  observation_.probe_start_time = observation_.now;
+  run_for(9s);
+  observation_.probe_start_time.reset();
+  observation_.stall = {observation_.now, observation_.now};
+  ASSERT_EQ(run_for(1s), kComparing);
+  EXPECT_EQ(pass_trials(250ms), 10s);
+}
+
 TEST_F(RoleMachineTest, OwnPauseIsNoSilence) {
   observation_.now += 30s;
   EXPECT_EQ(send_event(kTick), kFollowing);
