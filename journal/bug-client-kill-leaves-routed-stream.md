@@ -4,10 +4,10 @@
 
 **Cause.** It shut down a descriptor, and a stream has none.
 
-**Fix.** The stream's thread closes it, unless it has passed to another user since the match. Closing alone would make the router repeat the request, so the node first sends the frame `kKill`, on which the router closes its client's connection.
-That frame has the number of bytes that the node has executed, which shows whether it was meant for the stream's previous client. A router of 0.5.0 ignores it, and repeats the request.
+**Fix.** `CLIENT LIST` shows a stream with [the id of its present client](bug-routed-client-inherits-overlay-share.md), which a change of the client stores without a lock. `CLIENT KILL` sends that id and the user
+in the frame `kKill`, on which the router closes that connection, even if it has left the stream. The node closes the stream unless it has passed to another client.
+A router of 0.5.0 names no client and ignores the frame, so `ID` neither closes nor counts its streams.
 
-**Regression.** An independent tester (a model) of this fix found that `CLIENT KILL ID` closed a client of another user: a stream keeps its id when the router reuses it. That part is undone, so an id closes a stream only together with `USER`,
-or for a caller who is limited to its own user. The reply still counts the stream, and the id can still name another client of that user. The complete fix is an id per binding that needs no lock of the client registry.
+**Regression.** A first fix used the stream's own id. An independent tester (a model) found that it closed a client of another user, since the router reuses streams.
 
-**Tests.** The three `test_client_kill_*` tests, one of them expected to fail, in tests/integration/test_router_links.py.
+**Tests.** The three `test_client_kill_*` tests in tests/integration/test_router_links.py.

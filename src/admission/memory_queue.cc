@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxTenantBytesPerFreeByte = 3;
 constexpr size_t kMaxMediumTenantBytesPerFreeByte = 7;
+// For the other clients of the tenant whose client exceeds the limit, and may be stalled. With the whole share, their
+// incomplete requests would keep it full, and then only the client that exceeds it would proceed.
+constexpr size_t kMaxExceedingTenantBytesPerFreeByte = 1;
 
 }  // namespace
 
@@ -153,14 +156,13 @@ MemoryQueue::WaitingTenant& MemoryQueue::find_or_create_tenant(TenantId tenant) 
 
 bool MemoryQueue::fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes, bool is_medium) const {
   const Holding excess = get_holding(exceeding_client_);
-  if (is_medium) {
-    const size_t tenant_bytes =
-        get_tenant_bytes(tenant) - (excess.tenant == tenant ? excess.byte_count : 0) + reassigned_bytes + byte_count;
-    return used_bytes_ - excess.byte_count + byte_count + tenant_bytes / kMaxMediumTenantBytesPerFreeByte <=
-           limit_bytes_;
-  }
-  const size_t total_bytes = used_bytes_ - (excess.tenant != tenant ? excess.byte_count : 0);
-  return is_within_share(get_tenant_bytes(tenant) + reassigned_bytes + byte_count, total_bytes + byte_count);
+  const bool has_own_excess = is_exceeded() && excess.tenant == tenant;
+  const size_t tenant_bytes =
+      get_tenant_bytes(tenant) - (has_own_excess ? excess.byte_count : 0) + reassigned_bytes + byte_count;
+  const size_t bytes_per_free_byte = is_medium        ? kMaxMediumTenantBytesPerFreeByte
+                                     : has_own_excess ? kMaxExceedingTenantBytesPerFreeByte
+                                                      : kMaxTenantBytesPerFreeByte;
+  return used_bytes_ - excess.byte_count + byte_count + tenant_bytes / bytes_per_free_byte <= limit_bytes_;
 }
 
 bool MemoryQueue::is_within_share(size_t tenant_bytes, size_t total_bytes) const {

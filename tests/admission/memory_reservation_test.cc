@@ -81,11 +81,19 @@ TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
   EXPECT_FALSE(first.try_grow(kQueueBytes + 1));
   EXPECT_TRUE(first.try_grow(kQueueBytes + 1, MemoryOwner{1}));
   EXPECT_TRUE(account.is_under_pressure());
-  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{2}));
+  EXPECT_FALSE(second.try_grow(kQueueBytes, MemoryOwner{2}));
   EXPECT_TRUE(pool->get_queue().is_exceeded_by({1}));
   EXPECT_TRUE(second.try_grow(16 * kKiB));
   EXPECT_TRUE(second.try_grow(kMiB, MemoryOwner{1}));
   EXPECT_EQ(account.get_used_bytes(), kQueueBytes + 1 + kMiB);
+}
+
+TEST_F(MemoryReservationTest, ClientThatExceedsTheLimitLeavesItsTenantHalfOfIt) {
+  MemoryReservation stalled(pool);
+  MemoryReservation other(pool);
+  ASSERT_TRUE(stalled.try_grow(kLimitBytes, MemoryOwner{1, 7}));
+  EXPECT_TRUE(other.try_grow(kQueueBytes / 2, MemoryOwner{2, 7}));
+  EXPECT_FALSE(other.try_grow(kQueueBytes / 2 + kKiB, MemoryOwner{2, 7}));
 }
 
 TEST_F(MemoryReservationTest, AFloodLeavesMemoryToOtherTenants) {

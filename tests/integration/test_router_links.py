@@ -4,7 +4,7 @@ import re
 import signal
 import struct
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 
 import pytest
@@ -92,30 +92,35 @@ def test_client_kill_on_a_node_closes_the_routed_connection(secure):
     assert other_client.receive()[2] is None
 
 
-def kill_stream_by_id(secure):
-    """Returns the reply to CLIENT KILL, and the first line that the stream's client then receives."""
+def find_routed_id(operator, user):
+    """The id of the only client of `user` that has used a stream of the node."""
+    (client_id,) = set(re.findall(rf"^id=(\d+) .* user={user}$".encode(), operator.call("CLIENT", "LIST"), re.M))
+    return client_id
+
+
+def test_client_kill_with_an_id_closes_that_routed_connection(secure):
     primary = secure.start_primary()
     client = secure.connect(start_secure_router(secure, primary).port, "shop2")
     operator = secure.connect(primary.port, "admin")
+    client.read("TABLE.LIST")
+    assert operator.call("CLIENT", "KILL", "ID", find_routed_id(operator, "shop2")) == 1
+    with suppress(ConnectionResetError):
+        assert client.stream.read(1) == b""
+
+
+def test_client_kill_with_an_id_spares_the_next_client_of_the_stream(secure):
+    primary = secure.start_primary()
+    router = start_secure_router(secure, primary, threads=1)
+    previous_client = secure.connect(router.port, "shop2")
+    operator = secure.connect(primary.port, "admin")
+    previous_client.read("TABLE.LIST")
+    previous_id = find_routed_id(operator, "shop2")
+    client = secure.connect(router.port, "shop2")
+    client.read("TABLE.LIST")
     client.send("ROW.GET", "shop2:orders", "key", "AFTER", 1, *WAIT)
-
-    def find_waiting_read():
-        return re.search(rb"^id=(\d+) .*idle=[1-9].* user=shop2$", operator.call("CLIENT", "LIST"), re.MULTILINE)
-
-    kill_count = operator.call("CLIENT", "KILL", "ID", wait_until(find_waiting_read, "the read waits on the node")[1])
+    operator.call("CLIENT", "KILL", "ID", previous_id, "USER", "shop2")
     operator.write("TABLE.CREATE", "shop2:orders")
-    return kill_count, client.stream.readline()
-
-
-def test_client_kill_with_only_an_id_closes_no_routed_connection(secure):
-    """The stream may have had another client when the operator saw its id."""
-    assert kill_stream_by_id(secure)[1] == b"*3\r\n"
-
-
-@pytest.mark.xfail(reason="CLIENT KILL ID counts a router's stream that it does not close", strict=True)
-def test_client_kill_counts_only_closed_streams(secure):
-    kill_count, line = kill_stream_by_id(secure)
-    assert kill_count == (0 if line else 1)
+    assert client.receive()[2] is None
 
 
 def test_slow_log_of_a_router_with_users_has_no_keys(secure):

@@ -69,16 +69,18 @@ Task<Result<std::unique_ptr<Stream>>> Link::open_stream() {
   co_return channel.release_stream();
 }
 
-Upstream& Link::acquire_upstream(Account* account, Protocol protocol, Upstream::Owner& owner) {
-  const StreamBinding binding{account != nullptr ? find_or_add_handle(*account) : kAnonymousHandle, protocol};
+Upstream& Link::acquire_upstream(const StreamClient& client, Upstream::Owner& owner) {
+  const LoginHandle handle = client.account != nullptr ? find_or_add_handle(*client.account) : kAnonymousHandle;
   const bool is_new = idle_upstreams_.empty();
   while (is_new && upstreams_.contains(++next_stream_id_)) {
   }
   Upstream& upstream = is_new ? *(upstreams_[next_stream_id_] = std::make_unique<Upstream>(*this, next_stream_id_))
                               : *idle_upstreams_.back();
   if (!is_new) idle_upstreams_.pop_back();
-  upstream.bind(binding.handle, owner);
-  send_frame({is_new ? FrameType::kOpen : FrameType::kRebind, upstream.id_, binding.encode()});
+  upstream.bind(handle, owner);
+  std::array<unsigned char, 8> buffer{};
+  const StreamBinding binding{handle, client.protocol, client.id};
+  send_frame(binding.encode(is_new ? FrameType::kOpen : FrameType::kRebind, upstream.id_, buffer));
   return upstream;
 }
 
@@ -124,6 +126,8 @@ void Link::receive_frame(const Frame& frame) {
     for (Upstream* upstream : list_upstreams()) upstream->receive_frame(frame);
   } else if (frame.type == FrameType::kSaturation) {
     is_saturated_ = frame.number != 0;
+  } else if (frame.type == FrameType::kKill) {
+    pool_.kill_client_(frame.number, frame.bytes);
   } else if (frame.type == FrameType::kLogout) {
     receive_logout(frame.id, static_cast<LogoutReason>(frame.number));
   } else if (frame.type == FrameType::kAccept) {

@@ -10,6 +10,13 @@ namespace fstore::router {
 
 class UpstreamPool;
 
+// The client for which a stream executes requests.
+struct StreamClient {
+  RoutedClientId id;
+  Account* account;  // Null selects the rights of a client without a login.
+  Protocol protocol;
+};
+
 // One connection to one reader thread of a node, which carries the Upstreams of many clients and users. The frames of
 // one turn of the loop are sent together.
 class Link final : private Stream::Handler {
@@ -29,8 +36,7 @@ class Link final : private Stream::Handler {
   // When the socket was last emptied.
   [[nodiscard]] TimePoint get_steady_time() const { return steady_time_; }
 
-  // Null for `account` selects the rights of a client without a login.
-  Upstream& acquire_upstream(Account* account, Protocol protocol, Upstream::Owner& owner);
+  Upstream& acquire_upstream(const StreamClient& client, Upstream::Owner& owner);
   void remove_account(Account& account);
   void send_frame(const Frame& frame);
   // Its reader thread may be stalled, so it gets no new requests until it delivers a byte.

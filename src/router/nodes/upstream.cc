@@ -139,13 +139,6 @@ void Upstream::receive_frame(const Frame& frame) {
     max_received_bytes_ = frame.number;
     return fail(frame.type == FrameType::kClose ? Failure::kLost : Failure::kLoginRefused);
   }
-  if (frame.type == FrameType::kKill) {
-    max_received_bytes_ = frame.number;
-    is_reusable_ = false;
-    // Otherwise it was meant for the stream's previous owner.
-    if (owner != nullptr && was_connected()) owner->close_session();
-    return;
-  }
   if (frame.type == FrameType::kWindow) {
     send_credit_bytes_ += std::min<uint64_t>(frame.number, kMaxWindowBytes);
     if (output_.empty()) return;

@@ -40,8 +40,6 @@ class Upstream {
     virtual void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) = 0;
     // Follows the replies that were received together, progress in sending, and a change of is_draining().
     virtual void resume_session() = 0;
-    // A node has applied CLIENT KILL to the stream. Releases all upstreams of the session.
-    virtual void close_session() = 0;
     // Called once the first attempt is later than usual, or else after kMinStallDuration, and then periodically. The
     // stream has transferred nothing for `idle_time` beyond the round trip.
     virtual void handle_delay(Upstream& upstream, Duration idle_time) = 0;

@@ -22,8 +22,13 @@ std::vector<Link*> list_links(const std::vector<std::unique_ptr<Link>>& links) {
 }  // namespace
 
 UpstreamPool::UpstreamPool(const RoutingOptions& options, StreamTransport& transport, NodeDirectory& directory,
-                           Balancer& balancer, RouterCounters& counters)
-    : options_(options), transport_(transport), directory_(directory), balancer_(balancer), counters_(counters) {
+                           Balancer& balancer, RouterCounters& counters, KillHandler kill_client)
+    : options_(options),
+      transport_(transport),
+      directory_(directory),
+      balancer_(balancer),
+      counters_(counters),
+      kill_client_(std::move(kill_client)) {
   tasks_.spawn(run_periodic_work());
 }
 
@@ -57,11 +62,11 @@ void UpstreamPool::expire_accounts() {
   });
 }
 
-Upstream& UpstreamPool::acquire_upstream(Account* account, Protocol protocol, Backend& node, Upstream::Owner& owner) {
+Upstream& UpstreamPool::acquire_upstream(const StreamClient& client, Backend& node, Upstream::Owner& owner) {
   Link* link = find_link(node);
   // Such a link stays open for the replies that may still arrive, but a new one is more likely to work.
   if (link != nullptr && link->has_timed_out() && get_links(node).size() < kMaxLinkCount) link = nullptr;
-  return (link != nullptr ? *link : add_link(node)).acquire_upstream(account, protocol, owner);
+  return (link != nullptr ? *link : add_link(node)).acquire_upstream(client, owner);
 }
 
 void UpstreamPool::fail_upstreams(const Backend& node, Failure failure) {

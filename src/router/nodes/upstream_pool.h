@@ -10,9 +10,12 @@ class UpstreamPool {
   // To each node, so that a stalled reader thread or a lost connection leaves another.
   static constexpr size_t kMinLinkCount = 2;
 
+  // Applies a node's CLIENT KILL, unless the client has another user by now.
+  using KillHandler = std::function<void(RoutedClientId id, std::string_view user)>;
+
   // Starts on the current executor.
   UpstreamPool(const RoutingOptions& options, StreamTransport& transport, NodeDirectory& directory, Balancer& balancer,
-               RouterCounters& counters);
+               RouterCounters& counters, KillHandler kill_client);
 
   // The clock is read once for each event.
   TimePoint update_time() { return now_ = executor_.get_time(); }
@@ -28,8 +31,8 @@ class UpstreamPool {
   // True if Account::is_rejected has been set since the last call.
   bool take_rejection() { return std::exchange(has_rejection_, false); }
 
-  // The result is valid until `owner` releases or closes it. `account` is null for a client without a login.
-  Upstream& acquire_upstream(Account* account, Protocol protocol, Backend& node, Upstream::Owner& owner);
+  // The result is valid until `owner` releases or closes it.
+  Upstream& acquire_upstream(const StreamClient& client, Backend& node, Upstream::Owner& owner);
   void fail_upstreams(const Backend& node, Failure failure);
 
  private:
@@ -56,6 +59,7 @@ class UpstreamPool {
   NodeDirectory& directory_;
   Balancer& balancer_;
   RouterCounters& counters_;
+  KillHandler kill_client_;
   TimePoint now_ = executor_.get_time();
   Duration turn_duration_{};
   AccountsById accounts_;

@@ -22,6 +22,8 @@ constexpr Duration kPartialCommandTimeout = 20ms;
 constexpr size_t kTurnBytesDivisor = 32;
 // The other sessions start writes of up to this size, which need no memory for a reply, and have a timeout.
 constexpr size_t kMaxBytesWithoutTurn = 16 * kKiB;
+// Beside the input, the pipeline and the upstream each have one.
+constexpr size_t kRequestCopyCount = 2;
 constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
 
 }  // namespace
@@ -125,6 +127,7 @@ bool ClientSession::start_next_request() {
     dispatcher_.close_session("NOAUTH Authentication required; the input before AUTH exceeds the limit of 16 KiB.");
     return false;
   }
+  if (bytes.size() > kReceiveBytes && pipeline.is_empty()) dispatcher_.set_tenant_of_input(bytes);
   if (is_input_incomplete_) return false;
   const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
   if (parsed.outcome == Outcome::kRequest) {
@@ -132,7 +135,9 @@ bool ClientSession::start_next_request() {
     if (request.call_database)
       request = {
           {ErrorCode::kInvalidArgument, "STRING.CALL applies to one node, and this is a router"}, false, arrival_time};
+    start_bytes = kRequestCopyCount * parsed.byte_count;
     needs_turn_ = !context.buffers.can_grow(*this) && !is_small_write(request, parsed.byte_count);
+    if (!needs_turn_) start_bytes = 0;
     is_next_request_held_ = !needs_turn_ && !dispatcher_.try_start_request(request);
     parser_.release_memory();
     if (context.arguments.capacity() > kMaxRetainedArgumentCount) context.arguments = std::vector<std::string_view>();

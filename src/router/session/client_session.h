@@ -26,6 +26,8 @@ class ClientSession final : public SessionState, private Stream::Handler {
   void advance() override;
   // Receives nothing more, answers the complete requests, and closes.
   void close_input();
+  // Closes the connection at once, and releases all upstreams.
+  void close();
   // Logs an idle session out if no node accepts its password any more, so that it can be closed for a new client.
   void end_rejected_login() { dispatcher_.end_rejected_login(); }
 
@@ -45,7 +47,6 @@ class ClientSession final : public SessionState, private Stream::Handler {
   [[nodiscard]] bool is_waiting_for_client() const override;
   [[nodiscard]] bool has_written_values() const override { return has_written_values_; }
   void evict_client() override;
-  void close() override;
 
   // Returns true if it has started any.
   bool start_requests();

@@ -38,6 +38,19 @@ bool CommandDispatcher::try_start_request(const Request& request) {
   return try_execute_locally(request);
 }
 
+void CommandDispatcher::set_tenant_of_input(std::string_view input) {
+  constexpr size_t kMaxPrefixBytes = 2 * kMaxTableNameBytes;
+  const Command* command = find_command(peek_argument(input, 0, kMaxPrefixBytes));
+  if (command == nullptr || command->group != CommandGroup::kWrite) return;
+  const std::string table = command->is_string_command() ? user_ : peek_argument(input, 1, kMaxPrefixBytes);
+  set_tenant(hash_name(get_tenant_rule().get_tenant_name(table)));
+}
+
+// The router does not know a user's rights, so naming a table must not use up the share of other users.
+void CommandDispatcher::set_tenant(uint64_t tenant_hash) {
+  session_.tenant_hash = tenant_hash + (session_.account ? session_.account->id : 0);
+}
+
 void CommandDispatcher::reject_input(std::string_view reason, bool closes_connection) {
   held_rejection_ = std::make_unique<Request>(Error{ErrorCode::kInvalidArgument, std::string(reason)},
                                               closes_connection, TimePoint());
@@ -75,6 +88,7 @@ bool CommandDispatcher::try_start_read(const Request& request) {
 }
 
 void CommandDispatcher::forward_read(RoutedRequest& read) {
+  set_tenant(read.affinity.tenant_hash);
   if (are_waits_shortened_) read.options.wait_timeout = std::min(read.options.wait_timeout, kDefaultWaitTimeout);
   reads_.forward_request(read);
 }

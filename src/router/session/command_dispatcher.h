@@ -18,6 +18,8 @@ class CommandDispatcher {
 
   // Returns false if `request` is to be passed again once the pipeline is empty.
   [[nodiscard]] bool try_start_request(const Request& request);
+  // Charges the session's buffers to the tenant of the request that starts `input`, which may be incomplete.
+  void set_tenant_of_input(std::string_view input);
   // For input that is no request. `reason` is a literal.
   void reject_input(std::string_view reason, bool closes_connection);
   // The client has sent nothing further, so it may be waiting for the replies to the commands of a transaction.
@@ -57,6 +59,7 @@ class CommandDispatcher {
 
  private:
   [[nodiscard]] const TenantRule& get_tenant_rule() const { return session_.context.options.routing.tenant_rule; }
+  void set_tenant(uint64_t tenant_hash);
   // Null if requests of another type are in progress.
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
   bool try_start_read(const Request& request);

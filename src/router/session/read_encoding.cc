@@ -95,7 +95,7 @@ void store_log_command(const LogCommand& command, const TenantRule& tenant_rule,
   store_argument(std::to_string(cursor), request);
   if (command.type != RequestType::kLogRead) return;
   store_arguments(std::to_array<std::string_view>({"PREFIX", prefix, "LIMIT", std::to_string(limit)}), request);
-  request.affinity.hash = hash_name(prefix);
+  request.affinity = {.hash = hash_name(prefix), .tenant_hash = hash_name(tenant_rule.get_tenant_name(prefix))};
   add_read_tenants({.type = ReadRequest::Type::kListTables, .prefix = prefix}, tenant_rule, request.tenants);
 }
 

@@ -159,7 +159,8 @@ void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
       return add_attempt(request, *upstream);
     }
   }
-  upstreams_.push_back(&context_.upstreams.acquire_upstream(get_account(request), session_.protocol, node, *this));
+  upstreams_.push_back(
+      &context_.upstreams.acquire_upstream({session_.routed_id, get_account(request), session_.protocol}, node, *this));
   add_attempt(request, *upstreams_.back());
 }
 

@@ -49,7 +49,6 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
-  void close_session() override { session_.close(); }
   void handle_delay(Upstream& upstream, Duration idle_time) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 

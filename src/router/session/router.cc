@@ -16,7 +16,9 @@ constexpr double kRetryTokensPerSecond = 20;
 }  // namespace
 
 Router::Router(RouterOptions options, ProcessState& process, StreamTransport& transport)
-    : context_(std::move(options), process, transport, [this] { schedule_waiting_sessions(); }) {
+    : context_(
+          std::move(options), process, transport, [this] { schedule_waiting_sessions(); },
+          [this](RoutedClientId id, std::string_view user) { kill_client(id, user); }) {
   tasks_.spawn(advance_scheduled_sessions());
   tasks_.spawn(retry_waiting_sessions());
   tasks_.spawn(run_periodic_work());
@@ -27,6 +29,7 @@ void Router::add_client(std::unique_ptr<Stream> stream) {
   ClientSession& session =
       sessions_.emplace_back(context_, static_cast<ClientSession::Owner&>(*this), std::move(stream));
   session.entry = std::prev(sessions_.end());
+  sessions_by_id_.emplace(session.routed_id, &session);
   if (is_draining_) session.close_input();
 }
 
@@ -53,8 +56,16 @@ void Router::wait_for_node(ClientSession& session) {
 
 void Router::remove_session(ClientSession& session) {
   --context_.process.client_count;
+  sessions_by_id_.erase(session.routed_id);
   closed_sessions_.splice(closed_sessions_.end(), sessions_, session.entry);
   work_added_.notify_all();
+}
+
+void Router::kill_client(RoutedClientId id, std::string_view user) {
+  const auto entry = sessions_by_id_.find(id);
+  if (entry == sessions_by_id_.end()) return;
+  ClientSession& session = *entry->second;
+  if (!session.account || session.account->user == user) session.close();
 }
 
 void Router::schedule_waiting_sessions() {

@@ -26,6 +26,7 @@ class Router final : private ClientSession::Owner {
   void wait_for_node(ClientSession& session) override;
   void remove_session(ClientSession& session) override;
 
+  void kill_client(RoutedClientId id, std::string_view user);
   void schedule_waiting_sessions();
   Task<> advance_scheduled_sessions();
   Task<> retry_waiting_sessions();
@@ -36,6 +37,7 @@ class Router final : private ClientSession::Owner {
   IntrusiveList<ClientSession, &ClientSession::scheduled_hook> scheduled_sessions_;
   IntrusiveList<ClientSession, &ClientSession::waiting_hook> waiting_sessions_;
   std::list<ClientSession> sessions_;
+  boost::unordered_flat_map<RoutedClientId, ClientSession*> sessions_by_id_;
   std::list<ClientSession> closed_sessions_;
   bool is_draining_ = false;
   Signal work_added_;

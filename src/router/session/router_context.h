@@ -41,18 +41,20 @@ struct ProcessState {
 struct RouterContext {
   // `on_availability` is as in NodeDirectory::Callbacks.
   RouterContext(RouterOptions router_options, ProcessState& process_state, StreamTransport& transport,
-                std::function<void()> on_availability)
+                std::function<void()> on_availability, UpstreamPool::KillHandler kill_client)
       : options(std::move(router_options)),
         process(process_state),
         directory(options.routing, transport, balancer, counters, process.trust,
                   {[this](Backend& node, Failure failure) { upstreams.fail_upstreams(node, failure); },
                    std::move(on_availability)}),
-        upstreams(options.routing, transport, directory, balancer, counters) {}
+        upstreams(options.routing, transport, directory, balancer, counters, std::move(kill_client)) {}
 
   [[nodiscard]] TimePoint get_time() const { return upstreams.get_time(); }
 
   const RouterOptions options;
   Executor& executor = Executor::get_current();
+  // Random, so that the clients of different routers have different ids on a node.
+  const uint64_t routed_id_offset = hash_name(std::to_string(options.routing.random_seed));
   ProcessState& process;
   DeliveredPositions& delivered_positions = process.trust.delivered_positions;
   RouterCounters& counters = process.counters.emplace_back();
@@ -79,8 +81,6 @@ class SessionState : public BufferLimiter::Client {
   virtual void advance() = 0;
   // advance() is called again when a node becomes usable, and periodically.
   virtual void wait_for_node() = 0;
-  // Closes the client's connection at once, and releases all upstreams.
-  virtual void close() = 0;
   // True if a reply that is delivered now would wait in the router, behind earlier output.
   [[nodiscard]] virtual bool has_output_backlog() const = 0;
 
@@ -90,6 +90,7 @@ class SessionState : public BufferLimiter::Client {
   Protocol protocol = Protocol::kResp2;
   std::shared_ptr<ClientEntry> client_entry =
       context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
+  const RoutedClientId routed_id = make_routed_client_id(context.routed_id_offset + client_entry->get_id());
   SessionPosition position;
   bool has_lost_position = false;       // It closes after the replies to the started requests.
   TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.

@@ -93,7 +93,8 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
     close_upstream();
   }
   if (upstream_ == nullptr)
-    upstream_ = &context_.upstreams.acquire_upstream(session_.account.get(), session_.protocol, *primary, *this);
+    upstream_ = &context_.upstreams.acquire_upstream({session_.routed_id, session_.account.get(), session_.protocol},
+                                                     *primary, *this);
   upstream_term_ = primary->report.term;
   // Every write that is sent to a paused primary becomes indeterminate.
   if (context_.get_time() - primary->receive_time > kSuspiciousSilence + primary->round_trip_time) {

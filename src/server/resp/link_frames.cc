@@ -1,7 +1,6 @@
 #include "server/resp/link_frames.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/endian/conversion.hpp>
 #include <utility>
 
@@ -23,6 +22,20 @@ Frame decode_frame(std::string_view bytes) {
 }
 
 }  // namespace
+
+StreamBinding StreamBinding::decode(const Frame& frame) {
+  const bool has_client = frame.bytes.size() >= kNumberBytes;
+  return {static_cast<LoginHandle>(frame.number >> 1), (frame.number & 1) != 0 ? Protocol::kResp3 : Protocol::kResp2,
+          has_client ? make_routed_client_id(boost::endian::load_little_u64(get_data(frame.bytes))) : 0};
+}
+
+Frame StreamBinding::encode(FrameType type, StreamId id, std::array<unsigned char, 8>& buffer) const {
+  boost::endian::store_little_u64(buffer.data(), client);
+  return {type,
+          id,
+          uint64_t{handle} << 1 | (protocol == Protocol::kResp3 ? 1 : 0),
+          {reinterpret_cast<const char*>(buffer.data()), buffer.size()}};
+}
 
 void append_frame(std::string& output, const Frame& frame) {
   const size_t number_bytes = get_number_bytes(frame.type);

@@ -4,6 +4,7 @@
 // payload of kData is RESP. Every other payload starts with a number of 8 bytes.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -17,13 +18,15 @@ namespace fstore {
 // The router chooses both kinds of id.
 using StreamId = uint32_t;
 using LoginHandle = uint32_t;
+// Identifies a connection to a router, on all its streams. It differs from the ids of a node's own clients.
+using RoutedClientId = uint64_t;
 // Stands for the rights of a connection that has sent no AUTH.
 inline constexpr LoginHandle kAnonymousHandle = 0;
 
 enum class FrameType : uint8_t {
   kData,    // Bytes of a stream, within the sender's window.
   kWindow,  // The receiver may send `number` more bytes on the stream.
-  // From the router. `number` is an encoded StreamBinding.
+  // From the router. See StreamBinding.
   kOpen,
   kRebind,  // Passes a stream without requests in progress to another client.
   // Cancels the stream. From the node, `number` is how many of the stream's bytes it has passed on for execution.
@@ -40,21 +43,11 @@ enum class FrameType : uint8_t {
   kReport,        // From the router, once a second. `bytes` describe it, for INFO and `fstore status`.
   kSaturation,    // From the node, after a change. `number` is 1 while the link's thread or socket has no idle time.
   kClientHost,    // From the router. `bytes` are the IP address of the stream's client, until the next kRebind.
-  kKill,          // From the node, before kClose and with the same `number`. CLIENT KILL has matched the stream.
+  kKill,          // From the node. CLIENT KILL has matched the RoutedClientId `number` with the user `bytes`.
   kProgress,      // From the router, while it withholds the window. The stream's client has received `number` bytes.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };
-
-struct StreamBinding {
-  [[nodiscard]] uint64_t encode() const { return uint64_t{handle} << 1 | (protocol == Protocol::kResp3 ? 1 : 0); }
-  static StreamBinding decode(uint64_t number) {
-    return {static_cast<LoginHandle>(number >> 1), (number & 1) != 0 ? Protocol::kResp3 : Protocol::kResp2};
-  }
-
-  LoginHandle handle = kAnonymousHandle;
-  Protocol protocol = Protocol::kResp2;
-};
 
 // The window with which a stream starts, in each direction.
 inline constexpr size_t kInitialWindowBytes = 64 * kKiB;
@@ -67,6 +60,23 @@ struct Frame {
   uint32_t id = 0;
   uint64_t number = 0;
   std::string_view bytes{};
+};
+
+// The result is below 2^53, which every client library can represent.
+constexpr RoutedClientId make_routed_client_id(uint64_t number) {
+  constexpr uint64_t kMinId = uint64_t{1} << 52;
+  return kMinId + number % kMinId;
+}
+
+// The payload of kOpen and kRebind.
+struct StreamBinding {
+  static StreamBinding decode(const Frame& frame);
+  // `buffer` gets the bytes of the result.
+  [[nodiscard]] Frame encode(FrameType type, StreamId id, std::array<unsigned char, 8>& buffer) const;
+
+  LoginHandle handle = kAnonymousHandle;
+  Protocol protocol = Protocol::kResp2;
+  RoutedClientId client = 0;  // 0 from a router of 0.5.0.
 };
 
 // `frame.bytes` has at most kMaxFrameBytes.

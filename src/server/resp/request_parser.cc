@@ -174,4 +174,14 @@ ParseResult RequestParser::skip_bytes(std::string_view input) {
   return {Outcome::kSkipped, byte_count};
 }
 
+std::string peek_argument(std::string_view input, size_t index, size_t max_bytes) {
+  const std::string_view bytes = input.substr(0, max_bytes);
+  const size_t header_bytes = bytes.find('\r');
+  if (!bytes.starts_with('*') || header_bytes == std::string_view::npos) return {};
+  const std::string request = "*" + std::to_string(index + 1).append(bytes.substr(header_bytes));
+  std::vector<std::string_view> arguments;
+  const ParseResult result = RequestParser::create_for_links().parse_request(request, arguments);
+  return std::string(result.outcome == ParseResult::Outcome::kRequest ? arguments[index] : "");
+}
+
 }  // namespace fstore

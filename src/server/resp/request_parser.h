@@ -72,4 +72,7 @@ class RequestParser {
   std::string unescaped_;  // The arguments of an inline request.
 };
 
+// Of the array that starts `input`, which may be incomplete. Empty unless the argument ends within `max_bytes`.
+std::string peek_argument(std::string_view input, size_t index, size_t max_bytes);
+
 }  // namespace fstore

@@ -28,7 +28,7 @@ void ClientEntry::set_address(std::string address) {
   identity_.address = std::move(address);
 }
 
-void ClientEntry::set_disconnect_handler(std::function<void(std::string user)> handler) {
+void ClientEntry::set_disconnect_handler(std::function<void(ClientIdentity)> handler) {
   const MutexLock lock(mutex_);
   disconnect_handler_ = std::move(handler);
 }
@@ -61,7 +61,13 @@ void ClientEntry::update_anonymous_entry() {
 ClientIdentity ClientEntry::get_identity() {
   const MutexLock lock(mutex_);
   if (identity_.address.empty() && descriptor_ >= 0) identity_.address = get_peer_address(descriptor_);
+  identity_.routed_id = routed_id_.load(std::memory_order_relaxed);
   return identity_;
+}
+
+bool ClientEntry::is_stream() {
+  const MutexLock lock(mutex_);
+  return disconnect_handler_ != nullptr;
 }
 
 std::optional<Login> ClientEntry::get_login() {
@@ -69,10 +75,10 @@ std::optional<Login> ClientEntry::get_login() {
   return login_;
 }
 
-void ClientEntry::disconnect(std::string user) {
+void ClientEntry::disconnect(const ClientIdentity& client) {
   const MutexLock lock(mutex_);
   if (descriptor_ >= 0) shutdown(descriptor_, SHUT_RDWR);
-  if (disconnect_handler_) disconnect_handler_(std::move(user));
+  if (disconnect_handler_) disconnect_handler_(client);
 }
 
 std::shared_ptr<ClientEntry> ClientRegistry::add_client(ClientId id, TimePoint now) {

@@ -22,7 +22,8 @@ class ClientRegistry;
 struct ClientIdentity {
   std::string address;  // Empty without a socket.
   std::string name;
-  std::string user;  // Empty until the client is authenticated.
+  std::string user;        // Empty until the client is authenticated.
+  ClientId routed_id = 0;  // Of the present client of a router's stream, or 0.
 };
 
 // One connection, whichever thread serves it. Thread-safe.
@@ -39,7 +40,8 @@ class ClientEntry {
   // For a stream of a router's link, which has no socket.
   void set_address(std::string address);
   // For a stream. disconnect() calls `handler` with its argument, on any thread. It must not use this entry.
-  void set_disconnect_handler(std::function<void(std::string user)> handler);
+  void set_disconnect_handler(std::function<void(ClientIdentity)> handler);
+  void set_routed_id(ClientId id) { routed_id_.store(id, std::memory_order_relaxed); }
   void set_names(std::string_view name, std::string_view user);
   // Keeps a copy of `login`, since an idle session does not refresh its own.
   void set_login(const Login& login);
@@ -51,21 +53,23 @@ class ClientEntry {
   [[nodiscard]] TimePoint get_connection_time() const { return connection_time_; }
   [[nodiscard]] TimePoint get_activity_time() const { return activity_time_.load(std::memory_order_relaxed); }
   [[nodiscard]] ClientIdentity get_identity();
+  [[nodiscard]] bool is_stream();
   // Absent without an AUTH.
   [[nodiscard]] std::optional<Login> get_login();
-  // Shuts the socket down, after which its thread closes it. A stream closes unless it has left `user` meanwhile.
-  void disconnect(std::string user);
+  // Shuts the socket down, after which its thread closes it. A stream may have passed from `client` to another.
+  void disconnect(const ClientIdentity& client);
 
  private:
   void update_anonymous_entry() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<TimePoint> activity_time_;
+  std::atomic<ClientId> routed_id_ = 0;
   ClientRegistry& registry_;
   const ClientId id_;
   const TimePoint connection_time_;
   Mutex mutex_;
   int descriptor_ ABSL_GUARDED_BY(mutex_) = -1;
-  std::function<void(std::string)> disconnect_handler_ ABSL_GUARDED_BY(mutex_);
+  std::function<void(ClientIdentity)> disconnect_handler_ ABSL_GUARDED_BY(mutex_);
   ClientIdentity identity_ ABSL_GUARDED_BY(mutex_);
   std::optional<Login> login_ ABSL_GUARDED_BY(mutex_);
   std::optional<AnonymousConnections::Entry> anonymous_entry_ ABSL_GUARDED_BY(mutex_);

@@ -165,11 +165,13 @@ bool CommandExecutor::refresh_login() {
   return true;
 }
 
-bool CommandExecutor::try_rebind(const Login& login, Protocol protocol) {
+bool CommandExecutor::try_rebind(const Login& login, Protocol protocol, ClientId routed_id) {
   if (final_state_ != SessionState::kOpen || writer_.is_in_transaction() || has_pending_writes() ||
       reader_.get_session().is_in_snapshot() || subscriber_) {
     return false;
   }
+  client_.routed_id = routed_id;
+  client_entry_->set_routed_id(routed_id);
   client_.protocol = protocol;
   client_.write_term = kAnyTerm;
   client_.database = 0;

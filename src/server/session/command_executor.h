@@ -62,7 +62,7 @@ class CommandExecutor {
   // Applies a change of the user's entry, and returns whether there was one.
   bool refresh_login();
   // Continues as `login` with `protocol`. Fails unless the earlier requests have left nothing open.
-  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
+  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol, ClientId routed_id);
 
   // Takes effect once the earlier requests are answered.
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }

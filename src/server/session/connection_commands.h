@@ -13,7 +13,11 @@ namespace fstore {
 enum class ClientLibrary : uint8_t { kNone, kRedisPy, kOther };
 
 struct ClientState {
+  // The primary divides its memory and a table's write credits by this id, until the next checkpoint.
+  [[nodiscard]] ClientId get_writer_id() const { return routed_id != 0 ? routed_id : id; }
+
   ClientId id = 0;
+  ClientId routed_id = 0;  // Of the present client of a router's stream, or 0.
   Protocol protocol = Protocol::kResp2;
   ClientLibrary library = ClientLibrary::kNone;  // Set by CLIENT SETINFO.
   uint8_t database = 0;                          // Set by SELECT.

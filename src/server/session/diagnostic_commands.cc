@@ -34,7 +34,11 @@ class DiagnosticCommand {
   }
 
  private:
-  using Match = std::pair<std::shared_ptr<ClientEntry>, ClientIdentity>;
+  struct Match {
+    ClientId id;  // The streams of one routed client have the same.
+    std::shared_ptr<ClientEntry> entry;
+    ClientIdentity identity;
+  };
 
   ReplyWriter get_writer() { return {reply_.bytes, caller_.client.protocol}; }
   [[nodiscard]] bool has_right(Right right) const { return caller_.permissions.has_right(right); }
@@ -49,14 +53,14 @@ class DiagnosticCommand {
   [[nodiscard]] std::vector<Match> find_clients(const ClientFilter& filter, Right right) const {
     std::vector<Match> matches;
     for (std::shared_ptr<ClientEntry>& entry : context_.clients.list_clients()) {
-      const ClientId id = entry->get_id();
+      ClientIdentity identity = entry->get_identity();
+      const ClientId id = identity.routed_id != 0 ? identity.routed_id : entry->get_id();
       if ((!filter.ids.empty() && !filter.ids.contains(id)) || (filter.skips_caller && id == caller_.client.id))
         continue;
-      ClientIdentity identity = entry->get_identity();
       if ((has_right(right) || identity.user == caller_.user) &&
           filter.address.value_or(identity.address) == identity.address &&
           filter.user.value_or(identity.user) == identity.user) {
-        matches.emplace_back(std::move(entry), std::move(identity));
+        matches.push_back({id, std::move(entry), std::move(identity)});
       }
     }
     return matches;
@@ -76,9 +80,9 @@ class DiagnosticCommand {
     }
     std::string text;
     const TimePoint now = get_current_time();
-    for (const auto& [entry, identity] : find_clients(filter, Right::kMonitor)) {
-      fmt::format_to(std::back_inserter(text), "id={} addr={} name={} age={} idle={} flags=N db=0 user={}\n",
-                     entry->get_id(), identity.address, identity.name, (now - entry->get_connection_time()) / 1s,
+    for (const auto& [id, entry, identity] : find_clients(filter, Right::kMonitor)) {
+      fmt::format_to(std::back_inserter(text), "id={} addr={} name={} age={} idle={} flags=N db=0 user={}\n", id,
+                     identity.address, identity.name, (now - entry->get_connection_time()) / 1s,
                      (now - entry->get_activity_time()) / 1s, identity.user);
     }
     get_writer().write_text(text);
@@ -113,19 +117,20 @@ class DiagnosticCommand {
   Status kill_clients() {
     const Result<ClientFilter> filter = parse_kill_filter();
     FSTORE_RETURN_IF_ERROR(filter);
-    const std::vector<Match> matches = find_clients(*filter, Right::kPromote);
-    // A stream keeps its id when it passes to another routed client, so an id alone closes no stream.
-    const bool closes_streams = filter->ids.empty() || filter->user || !has_right(Right::kPromote);
-    for (const auto& [entry, identity] : matches) {
-      if (entry->get_id() == caller_.client.id) {
+    std::set<ClientId> killed_ids;
+    for (const auto& [id, entry, identity] : find_clients(*filter, Right::kPromote)) {
+      // A router of 0.5.0 names no client, and its stream keeps its id when it passes to another.
+      if (!filter->ids.empty() && identity.routed_id == 0 && entry->is_stream()) continue;
+      killed_ids.insert(id);
+      if (id == caller_.client.id) {
         reply_.closes_connection = true;
       } else {
-        entry->disconnect(closes_streams ? identity.user : std::string());
+        entry->disconnect(identity);
       }
     }
     const bool has_only_address = arguments_.size() == 3;
-    if (has_only_address && matches.empty()) return make_error(ErrorCode::kInvalidArgument, "No such client");
-    has_only_address ? get_writer().write_status("OK") : get_writer().write_integer(matches.size());
+    if (has_only_address && killed_ids.empty()) return make_error(ErrorCode::kInvalidArgument, "No such client");
+    has_only_address ? get_writer().write_status("OK") : get_writer().write_integer(killed_ids.size());
     return {};
   }
 

@@ -31,9 +31,9 @@ LinkSession::Stream::Stream(LinkSession& link_session, StreamId stream_id)
   link.set_client_host(*this, {});
   session.allow_router_options();
   session.get_client_entry().set_disconnect_handler(
-      [&executor = link.worker_.executor, weak_link = std::weak_ptr(link.self_), stream_id](std::string user) {
-        executor.post([weak_link, stream_id, user = std::move(user)] {
-          if (const auto self = weak_link.lock()) (*self)->kill_stream(stream_id, user);
+      [&executor = link.worker_.executor, weak_link = std::weak_ptr(link.self_), stream_id](ClientIdentity client) {
+        executor.post([weak_link, stream_id, client = std::move(client)] {
+          if (const auto self = weak_link.lock()) (*self)->kill_client(stream_id, client);
         });
       });
 }
@@ -116,13 +116,13 @@ bool LinkSession::receive_frame(const Frame& frame) {
       return true;
     case FrameType::kOpen:
       if (entry != streams_.end()) return false;
-      open_stream(frame.id, StreamBinding::decode(frame.number));
+      open_stream(frame.id, StreamBinding::decode(frame));
       return true;
     case FrameType::kRebind:
       if (Stream* stream = find_stream()) {
         // The rest of a request can outlast its refusal.
         const bool is_idle = stream->is_bound && stream->held_input.empty();
-        is_idle ? bind_stream(*stream, StreamBinding::decode(frame.number)) : close_stream(*stream, FrameType::kClose);
+        is_idle ? bind_stream(*stream, StreamBinding::decode(frame)) : close_stream(*stream, FrameType::kClose);
       }
       return true;
     case FrameType::kClose:
@@ -201,7 +201,7 @@ void LinkSession::bind_stream(Stream& stream, StreamBinding binding) {
   stream.is_bound = login != logins_.end() && login->second;
   if (login != logins_.end() && !login->second) {
     unbound_streams_.emplace(binding.handle, stream.id);
-  } else if (!stream.is_bound || !stream.session.try_rebind(*login->second, binding.protocol)) {
+  } else if (!stream.is_bound || !stream.session.try_rebind(*login->second, binding.protocol, binding.client)) {
     close_stream(stream, FrameType::kClose);
   }
 }
@@ -228,11 +228,13 @@ void LinkSession::close_stream(Stream& stream, std::optional<FrameType> notice) 
   schedule_flush();
 }
 
-void LinkSession::kill_stream(StreamId id, std::string_view user) {
+void LinkSession::kill_client(StreamId id, const ClientIdentity& client) {
+  if (client.routed_id != 0) send_frame({FrameType::kKill, 0, client.routed_id, client.user});
   const auto entry = streams_.find(id);
-  if (entry == streams_.end() || user.empty() || entry->second->session.get_login().get_user_name() != user) return;
-  send_frame({FrameType::kKill, id, entry->second->passed_bytes});
-  close_stream(*entry->second, FrameType::kClose);
+  if (entry == streams_.end()) return;
+  Stream& stream = *entry->second;
+  if (stream.binding.client == client.routed_id && stream.session.get_client_entry().get_identity().user == client.user)
+    close_stream(stream, FrameType::kClose);
 }
 
 void LinkSession::synchronize_stream(Stream& stream) {

@@ -85,8 +85,8 @@ class LinkSession {
   // Without a `host`, the stream has the address of the router.
   void set_client_host(Stream& stream, std::string_view host);
   void close_stream(Stream& stream, std::optional<FrameType> notice);
-  // For CLIENT KILL, which has matched the stream `id` while it had `user`.
-  void kill_stream(StreamId id, std::string_view user);
+  // CLIENT KILL has matched the stream `id` while it had `client`.
+  void kill_client(StreamId id, const ClientIdentity& client);
   // Sends at most one frame of the stream's replies, and follows its state.
   void synchronize_stream(Stream& stream);
   void pass_held_input(Stream& stream);

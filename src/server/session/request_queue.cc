@@ -73,14 +73,7 @@ std::optional<Request> RequestQueue::peek_request(std::vector<std::string_view>&
 }
 
 std::string RequestQueue::peek_argument(size_t index) const {
-  const std::string_view bytes = input_.get_bytes().substr(0, 2 * kMaxTableNameBytes);
-  const size_t header_bytes = bytes.find('\r');
-  if (!bytes.starts_with('*') || header_bytes == std::string_view::npos) return {};
-  const std::string request = fmt::format("*{}{}", index + 1, bytes.substr(header_bytes));
-  std::vector<std::string_view> arguments;
-  return std::string(RequestParser::create_for_links().parse_request(request, arguments).outcome == Outcome::kRequest
-                         ? arguments[index]
-                         : "");
+  return fstore::peek_argument(input_.get_bytes(), index, 2 * kMaxTableNameBytes);
 }
 
 DeferredRequest& RequestQueue::defer_request(const Request& request) {

@@ -143,8 +143,9 @@ void Session::finish_receive(const Reception& reception) {
   reserve_input();
 }
 
-bool Session::try_rebind(const Login& login, Protocol protocol) {
-  if (blocker_ != Blocker::kNone || !requests_.is_empty() || !executor_.try_rebind(login, protocol)) return false;
+bool Session::try_rebind(const Login& login, Protocol protocol, ClientId routed_id) {
+  if (blocker_ != Blocker::kNone || !requests_.is_empty() || !executor_.try_rebind(login, protocol, routed_id))
+    return false;
   anonymous_offset_ = requests_.get_input().get_stream_offset();
   admission_.forget_client();
   return true;

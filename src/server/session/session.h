@@ -81,7 +81,7 @@ class Session {
   // In State::kLinking.
   [[nodiscard]] const LinkRequest& get_link_request() const { return executor_.get_link_request(); }
   // Passes the session to another client of a router. Fails unless it has no request, transaction or snapshot.
-  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol);
+  [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol, ClientId routed_id);
   // Precedes the first input.
   void allow_router_options() {
     requests_.allow_router_options();

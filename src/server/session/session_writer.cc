@@ -94,9 +94,9 @@ void SessionWriter::submit_write(TransactionBuilder& builder, TimePoint arrival_
   std::string tenant(transaction.empty() ? "" : worker_.tenants.get_tenant_name(transaction.front().table));
   const TimePoint start_time = get_start_time(arrival_time);
   builder.get_reply_format().protocol = client_.protocol;
-  writes_.add_write(
-      worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term, start_time, token),
-      std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(tenant), start_time);
+  writes_.add_write(worker_.context.node.submit_write(client_.get_writer_id(), std::move(transaction),
+                                                      client_.write_term, start_time, token),
+                    std::move(builder.get_reply_format()), builder.get_memory_bytes(), std::move(tenant), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {

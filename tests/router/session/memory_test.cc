@@ -14,6 +14,22 @@ class RouterMemoryTest : public RouterTest {
 
   [[nodiscard]] size_t get_buffer_bytes() const { return get_context().buffers.get_byte_count(); }
 
+  // The client reads `table`, and receives nothing of `reply` for now.
+  std::shared_ptr<Peer> start_slow_read(std::string_view table, std::string_view reply) {
+    const std::shared_ptr<Peer> client = connect_client();
+    client->set_reading(false);
+    send_commands(fmt::format("ROW.GET {} k", table), client.get());
+    send_reply(take_request(), reply);
+    return client;
+  }
+
+  void expect_prompt_read(std::string_view table, size_t value_bytes) {
+    const std::string reply = make_row_reply(10, std::string(value_bytes, 'v'));
+    send_commands(fmt::format("ROW.GET {} k", table));
+    send_reply(take_request(), reply);
+    ASSERT_EQ(take_replies().size(), reply.size());
+  }
+
   const std::string call_header_ = "*3\r\n:11\r\n$7\r\nredis:0\r\n";
   const std::string large_reply_ = make_row_reply(10, std::string(6 * kMiB, 'v'));
 };
@@ -60,6 +76,49 @@ TEST_F(RouterMemoryTest, ManyLargeRepliesFinishWithinTheTotalLimit) {
       },
       0s));
   EXPECT_LT(peak_bytes, 2 * options_.buffer_limit_bytes);
+}
+
+TEST_F(RouterMemoryTest, SlowReceiversDoNotDelayOtherTenants) {
+  std::vector<std::shared_ptr<Peer>> slow_clients;
+  while (slow_clients.size() < 16) slow_clients.push_back(start_slow_read("slow:t", large_reply_));
+  ASSERT_TRUE(get_context().buffers.is_exceeded());
+  expect_prompt_read("other:t", kMiB);
+  send_commands("*4\r\n$7\r\nROW.PUT\r\n$7\r\nother:t\r\n$1\r\nk\r\n$300000\r\n" + std::string(300'000, 'v') + "\r");
+  EXPECT_EQ(take_requests().size(), 1);
+  run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(slow_clients, &Peer::is_open));
+}
+
+TEST_F(RouterMemoryTest, SlowReceiversDoNotDelayMediumReadsOfTheirTenant) {
+  std::vector<std::shared_ptr<Peer>> slow_clients;
+  while (slow_clients.size() < 5) slow_clients.push_back(start_slow_read("slow:t", large_reply_));
+  expect_prompt_read("slow:t", kMiB);
+}
+
+TEST_F(RouterMemoryTest, TenantsTakeTurnsAtExceedingTheReserve) {
+  const std::string reply = make_row_reply(10, std::string(20 * kMiB, 'v'));
+  std::vector<std::shared_ptr<Peer>> slow_clients;
+  while (slow_clients.size() < 3) slow_clients.push_back(start_slow_read("slow:t", reply));
+  send_commands("ROW.GET other:t k");
+  send_reply(take_request(), reply);
+  EXPECT_EQ(take_replies(), "");
+  slow_clients.front()->set_reading(true);
+  run_for(0s);
+  EXPECT_EQ(take_replies().size(), reply.size());
+}
+
+TEST_F(RouterMemoryTest, ReserveOfManyTenantsCausesNoEviction) {
+  const std::string reply = make_row_reply(10, std::string(2 * kMiB, 'v'));
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 64) {
+    clients.emplace_back(connect_client())->set_reading(false);
+    send_commands(fmt::format("ROW.GET shop{}:t k", clients.size()), clients.back().get());
+  }
+  for (const Forwarded& read : take_requests()) read.connection->peer->send_bytes(reply);
+  run_for(1s);
+  for (const auto& client : clients) client->set_reading(true);
+  run_for(0s);
+  EXPECT_EQ(std::ranges::count(clients, reply, &Peer::input), clients.size());
 }
 
 TEST_F(RouterMemoryTest, ManyValuesOfWritesReachTheirSlowReceivers) {

@@ -315,7 +315,7 @@ void RouterTest::receive_frame(FakeNode& node, FakeNode::Link& link, const Frame
     return;
   } else if (frame.type == FrameType::kClose) {
     link.streams.erase(entry);
-  } else if (const auto user = link.users.find(StreamBinding::decode(frame.number).handle); user != link.users.end()) {
+  } else if (const auto user = link.users.find(StreamBinding::decode(frame).handle); user != link.users.end()) {
     stream.connection.user = user->second;
     stream.connection.write_term.clear();
   } else {

@@ -36,7 +36,8 @@ TEST_F(RouterTimingTest, RepeatsAReplyThatAgedWhileMemoryWasShort) {
   connect_client()->send_bytes("*2\r\n$4\r\nECHO\r\n$60000000\r\n" + std::string(20 * kMiB, 'x'));
   run_for(0s);
   send_commands("ROW.GET t page\nROW.GET t k MAXSTALE 500");
-  send_reply(take_requests().front(), replies_);
+  // The page does not fit in the reserve.
+  send_reply(take_requests().front(), make_row_reply(10, std::string(17 * kMiB, 'v')) + make_row_reply(10, "old"));
   set_position(11);
   run_for(5500ms);
   expect_repetition_of_stale_read();

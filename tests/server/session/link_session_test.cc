@@ -48,7 +48,7 @@ class LinkSessionTest : public SessionTest {
     run_for(1ms);
   }
   static Frame make_open(StreamId id, LoginHandle handle = kAnonymousHandle) {
-    return {FrameType::kOpen, id, StreamBinding{handle}.encode()};
+    return {FrameType::kOpen, id, uint64_t{handle} << 1};
   }
   static Frame make_data(StreamId id, std::string_view bytes) { return {FrameType::kData, id, 0, bytes}; }
 
@@ -137,7 +137,7 @@ TEST_F(LinkSessionTest, StreamHasOnlyTheRightsOfItsHandle) {
   EXPECT_THAT(notices, ElementsAre(Notice(FrameType::kAccept, 1, 0), Notice(FrameType::kClose, 3, 0),
                                    Notice(FrameType::kLogout, 2, fmt::underlying(LogoutReason::kRejected))));
   replies.clear();
-  send_frames({{FrameType::kRebind, 1, StreamBinding().encode()}, make_data(1, kRead)});
+  send_frames({{FrameType::kRebind, 1}, make_data(1, kRead)});
   EXPECT_THAT(replies[1], StartsWith("-NOAUTH"));
 }
 
@@ -157,6 +157,22 @@ TEST_F(LinkSessionTest, StreamWithATransactionCannotPassToAnotherClient) {
   send_frames({make_open(1), make_data(1, "MULTI\r\n"), {FrameType::kRebind, 1}, make_data(1, "PING\r\n")});
   EXPECT_EQ(replies[1], "+OK\r\n");
   EXPECT_THAT(notices, ElementsAre(Notice(FrameType::kClose, 1, 7)));
+}
+
+TEST_F(LinkSessionTest, WritesAreChargedToTheRoutedClientOnAnyStream) {
+  open_link();
+  const auto write_row = [&](FrameType type, StreamId id, RoutedClientId client) {
+    std::array<unsigned char, 8> buffer{};
+    send_frames({StreamBinding{.client = client}.encode(type, id, buffer), make_data(id, "ROW.PUT t k v\r\n")});
+    node.writes.back().promise.set_value({WriteResult::Outcome::kCommitted, 2});
+    run_for(1ms);
+  };
+  const RoutedClientId loader = make_routed_client_id(1);
+  const RoutedClientId other = make_routed_client_id(2);
+  write_row(FrameType::kOpen, 1, loader);
+  write_row(FrameType::kRebind, 1, other);
+  write_row(FrameType::kOpen, 2, loader);
+  EXPECT_THAT(node.writer_ids, ElementsAre(loader, other, loader));
 }
 
 TEST_F(LinkSessionTest, DrainAnswersTheReceivedRequestsAndReportsWhatItHasExecuted) {

@@ -26,8 +26,9 @@ class FakeNode final : public NodeApi {
   TenantRegistry& get_tenants() override { return *tenants; }
   [[nodiscard]] NodeStatus get_status() const override { return status; }
   void request_freshness(TimePoint time) override { requested_time = std::max(requested_time, time); }
-  Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction, Term /*term*/,
-                                   TimePoint /*start_time*/, Position /*token*/) override {
+  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term /*term*/, TimePoint /*start_time*/,
+                                   Position /*token*/) override {
+    writer_ids.push_back(client);
     return writes.emplace_back(std::move(transaction)).promise.get_future();
   }
   Future<FeedBatch> read_changes(FeedRequest /*request*/) override {
@@ -56,6 +57,7 @@ class FakeNode final : public NodeApi {
   NodeStatus status;
   TimePoint requested_time = kDistantPast;
   std::deque<Write> writes;
+  std::vector<ClientId> writer_ids;  // Of `writes`.
   Promise<Status> promotion;
   std::unique_ptr<Channel> subscriber;
 };

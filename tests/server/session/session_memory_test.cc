@@ -18,12 +18,22 @@ class SessionMemory : public SessionTest {
     open_session();
   }
 
-  // As another client's request, which then makes every large reservation of `tenant` wait.
-  void exceed_limit(std::string_view tenant = "t") {
+  // As another client's request.
+  void exceed_limit_as(std::string_view tenant, size_t byte_count = kLimitBytes) {
     ASSERT_TRUE(
-        other_request_.emplace(worker->reads.memory).try_grow(kLimitBytes, MemoryOwner{0, get_tenant_id(tenant)}));
+        other_request_.emplace(worker->reads.memory).try_grow(byte_count, MemoryOwner{0, get_tenant_id(tenant)}));
   }
-  void release_memory() { other_request_.reset(); }
+  // As two other clients' requests, which then make every large reservation of the tenant `t` wait.
+  void exceed_limit() {
+    release_memory();
+    const size_t share_bytes = worker->reads.memory->get_queue().get_limit_bytes() / 4 * 3;
+    ASSERT_TRUE(share_.emplace(worker->reads.memory).try_grow(share_bytes, MemoryOwner{99, get_tenant_id("t")}));
+    exceed_limit_as("t", kLimitBytes - share_bytes);
+  }
+  void release_memory() {
+    share_.reset();
+    other_request_.reset();
+  }
   [[nodiscard]] size_t get_used_bytes() const { return node.client_memory->get_used_bytes(); }
 
   // As a connection does. Returns the bytes that the session does not receive now.
@@ -43,6 +53,7 @@ class SessionMemory : public SessionTest {
   const std::string large_value = std::string(kMiB, 'v');
 
  private:
+  std::optional<MemoryReservation> share_;
   std::optional<MemoryReservation> other_request_;
 };
 
@@ -82,7 +93,7 @@ TEST_F(SessionMemory, AllWaitsOfAReadShareOneTimeout) {
   MemoryReservation other(worker->reads.memory);
   const MemoryOwner owner{100, get_tenant_id("t")};
   ASSERT_TRUE(other.try_grow(4 * kMiB, owner));
-  exceed_limit("flood");
+  exceed_limit_as("flood");
   execute_commands({"ROW.MGET 2 t b t c"});
   EXPECT_THAT(run_for(kMemoryTimeout / 2), IsEmpty());
   other.set_byte_count(3 * kMiB);  // One value fits.
@@ -120,7 +131,16 @@ TEST_F(SessionMemory, LargeInputStaysInTheSocketUntilItsTurn) {
 
 TEST_F(SessionMemory, LargeRequestsDoNotWaitForAnotherTenant) {
   put_row("b", large_value);
-  exceed_limit("flood");
+  exceed_limit_as("flood");
+  send_bytes("ROW.GET t b\r\n");
+  EXPECT_THAT(run_for(1s), SizeIs(1));
+  EXPECT_THAT(send_while_receiving(encode_put(large_value.substr(kMiB / 2))), IsEmpty());
+  EXPECT_THAT(node.writes, SizeIs(1));
+}
+
+TEST_F(SessionMemory, LargeRequestsDoNotWaitForAStalledClientOfTheirTenant) {
+  put_row("b", large_value);
+  exceed_limit_as("t");
   send_bytes("ROW.GET t b\r\n");
   EXPECT_THAT(run_for(1s), SizeIs(1));
   EXPECT_THAT(send_while_receiving(encode_put(large_value.substr(kMiB / 2))), IsEmpty());

@@ -1,0 +1,22 @@
+# Slow receivers in a router blocked other tenants
+
+**Found by** an independent tester (a model) of the router.
+
+**Symptom.** Eight clients each received a scan of 45 MiB at 400 KiB/s. Another tenant's read and write of 1 MB got no reply within 15 s.
+
+**Cause.** Above a thread's limit, only one connection could grow beyond 64 KiB, and it kept that turn until its client had received the whole reply.
+
+| Option | Verdict |
+| --- | --- |
+| Pass the turn on once the reply is complete | Each slow client would then hold a whole reply, without a bound. Not built. |
+| Forward the replies to reads in parts, like those to writes | A node's failure inside such a reply closes the connection, where the router now repeats the read. Not built. |
+| **A reserve above the limit, shared by tenant as on a node** | Chosen |
+
+**Fix.** `BufferLimiter` charges each large connection to the tenant of its latest request, and to its user, since the router cannot check that the user may name that table. A tenant alone still stops at the limit.
+Others use a reserve of half the limit, and so do medium connections. Each is charged one window in advance, or hundreds of tenants would overshoot into evictions. The turn passes to the next tenant.
+
+**Cost.** None below 64 KiB for a connection. The bound of twice the limit is unchanged.
+
+**Limit.** The size of a reply is unknown until its end, so each further slow receiver takes a medium amount first. About six with 45 MiB on one thread therefore delay the medium requests of their own tenant.
+
+**Tests.** `SlowReceiversDoNotDelay*`, `TenantsTakeTurnsAtExceedingTheReserve` and `ReserveOfManyTenantsCausesNoEviction` in tests/router/session/memory_test.cc.
