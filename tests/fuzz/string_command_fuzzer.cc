@@ -18,8 +18,18 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (arguments.empty()) return 0;
 
   const std::string_view key = arguments.back();
-  for (const std::string_view pattern : arguments)
-    FSTORE_CHECK(!matches_pattern(pattern, key) || key.starts_with(get_literal_prefix(pattern)));
+  for (const std::string_view pattern : arguments) {
+    size_t step_count = SIZE_MAX;
+    const std::optional<bool> is_match = PatternMatch().continue_match(pattern, key, step_count);
+    FSTORE_CHECK(is_match == false || key.starts_with(get_literal_prefix(pattern)));
+    PatternMatch interrupted_match;
+    std::optional<bool> interrupted_result;
+    while (!interrupted_result) {
+      step_count = 1;
+      interrupted_result = interrupted_match.continue_match(pattern, key, step_count);
+    }
+    FSTORE_CHECK(interrupted_result == is_match);
+  }
 
   const Request request(arguments, {});
   if (!request.is_string_command() || !request.command->can_be_queued()) return 0;

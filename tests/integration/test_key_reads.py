@@ -1,4 +1,4 @@
-"""ROW.COUNT and ROW.SCAN KEYSONLY."""
+"""Reads that need no values: ROW.COUNT, ROW.SCAN KEYSONLY, and those of a key's existence or deadline."""
 
 import random
 
@@ -52,6 +52,33 @@ def test_large_values_are_not_fetched(cluster):
     assert reader.read_latest("ROW.SCAN", "images", "KEYSONLY") == keys
     assert reader.read_latest("ROW.SCAN", "images", "KEYSONLY", "REV") == keys[::-1]
     assert follower.get_info()["store_bytes_read_total"] - start_bytes < MIB
+
+
+def test_existence_and_deadlines_of_large_values_need_no_fetch(cluster):
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    values = {b"%02d" % index: random.Random(index).randbytes(200_000) for index in range(40)}
+    writer.call_pipelined(["SET", key, value, *["EX", 3600] * (int(key) % 2)] for key, value in values.items())
+    primary.wait_for_checkpoint(writer.write("TABLE.CREATE", "first"))
+    assert writer.call_pipelined([["DEL", "07"], ["PERSIST", "09"], ["SET", "10", "small"]]) == [1, 1, "OK"]
+    primary.wait_for_checkpoint(writer.write("TABLE.CREATE", "second"))
+    follower = cluster.start_follower(memory_cache="1MiB")
+    follower.wait_for_info(warm=1)
+    reader = follower.connect()
+    start_bytes = follower.get_info()["store_bytes_read_total"]
+
+    keys = [*values, b"055", b"99"]
+    assert reader.call("EXISTS", *keys) == len(values) - 1
+    for key in keys:
+        is_present = key in values and key != b"07"
+        assert reader.call("TYPE", key) == ("string" if is_present else "none")
+        if is_present and int(key) % 2 and key != b"09":
+            assert 3000 < reader.call("TTL", key) <= 3600
+            assert 3_000_000 < reader.read("ROW.TTL", "redis:0", key).result <= 3_600_000
+        else:
+            assert reader.call("TTL", key) == (-1 if is_present else -2)
+    assert follower.get_info()["store_bytes_read_total"] - start_bytes < MIB
+    assert reader.call_pipelined([["STRLEN", "02"], ["GET", "03"]]) == [200_000, values[b"03"]]
 
 
 def test_python_client(primary, table):

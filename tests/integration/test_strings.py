@@ -150,6 +150,16 @@ def test_scan_returns_every_lasting_key_on_any_node(cluster):
     assert returned_keys >= set(keys) - deleted_keys
 
 
+def test_scan_continues_on_another_node_after_its_next_key_is_deleted(cluster):
+    writer = cluster.start_primary(checkpoint_interval="1h").connect()
+    keys = [b"key%02d" % index for index in range(30)]
+    set_keys(writer, keys)
+    batches = iterate_batches([writer, cluster.start_follower().connect()], "COUNT", 2)
+    for index in range(0, len(keys), 3):
+        assert next(batches) == keys[index : index + 2]
+        assert writer.call("DEL", keys[index + 2]) == 1
+
+
 def test_each_connection_of_a_router_keeps_its_database_when_a_follower_fails(cluster):
     cluster.start_primary()
     followers = [cluster.start_follower(), cluster.start_follower()]

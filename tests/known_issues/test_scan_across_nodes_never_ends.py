@@ -1,11 +1,11 @@
-"""SCAN starts again whenever the key of its cursor is deleted and the call goes to another node."""
+"""SCAN starts again whenever the key of its cursor is deleted and merged, and the call goes to another node."""
 
 import pytest
 
 pytestmark = pytest.mark.known_issue("a cursor is a hash of the next key")
 
 KEYS = [b"key%02d" % index for index in range(10)]
-MAX_CALL_COUNT = 50
+MAX_CALL_COUNT = 20
 
 
 def test_scan_of_ten_keys_ends(cluster, has_trigger):
@@ -13,7 +13,8 @@ def test_scan_of_ten_keys_ends(cluster, has_trigger):
     primary = cluster.start_primary()
     writer = primary.connect()
     assert writer.call("MSET", *(field for key in KEYS for field in (key, "value"))) == "OK"
-    readers = [primary.connect(), (cluster.start_follower() if has_trigger else primary).connect()]
+    follower = cluster.start_follower()
+    readers = [primary.connect(), (follower if has_trigger else primary).connect()]
     cursor, deleted_key = b"0", None
     for call_index in range(MAX_CALL_COUNT):
         cursor, keys = readers[call_index % 2].call("SCAN", cursor, "COUNT", 2)
@@ -24,4 +25,6 @@ def test_scan_of_ten_keys_ends(cluster, has_trigger):
             assert writer.call("SET", deleted_key, "value") == "OK"
         assert writer.call("DEL", next_key) == 1
         deleted_key = next_key
+        primary.wait_for_checkpoint(position := writer.write("TABLE.CREATE", f"marker{call_index}"))
+        follower.wait_for_checkpoint(position)
     pytest.fail(f"expected a SCAN of {len(KEYS)} keys to end within {MAX_CALL_COUNT} calls")

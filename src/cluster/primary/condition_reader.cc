@@ -22,23 +22,6 @@ bool needs_only_existence(const Mutation& condition) {
           (update.action == kDelete || update.action == kPut || update.action == kPutKeepingDeadline));
 }
 
-// The parent of a large leaf has the key and the deadline of its row, so that leaf is not fetched. The value of the
-// result may thus be empty.
-ValueLookup find_row_without_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
-  const ValueLookup lookup = get_row_value(snapshot, table, key, loader);
-  const auto is_large = [](const PageReference& page) { return page.get_plain_length() > kMaxSharedLeafBytes; };
-  if (!lookup.is_missing_page || std::ranges::none_of(loader.get_missing_pages(), is_large)) return lookup;
-  loader.forget_missing_pages();
-  TableScan scan(table, {std::string(key), std::string(key) + '\0'}, Direction::kForward, 1, /*needs_values=*/false);
-  ValueLookup result;
-  const TableScan::Progress progress =
-      scan.run_slice(snapshot, loader, SIZE_MAX, [&](std::string_view, std::string_view) { result.value = ""; });
-  result.is_missing_page = progress == TableScan::Progress::kMissingPages;
-  result.deadline_ms = scan.get_min_deadline_ms();
-  if (!result.is_missing_page) loader.forget_missing_pages();
-  return result;
-}
-
 }  // namespace
 
 void RowVersions::record_commit(const LogRecord& record) {
@@ -67,9 +50,7 @@ ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, Table
     known_results_.erase(entry);
   }
   const SectionBuffer::Scope decoded_row;
-  const ValueLookup lookup = needs_only_existence(condition)
-                                 ? find_row_without_value(snapshot, table, condition.key, loader_)
-                                 : get_row_value(snapshot, table, condition.key, loader_);
+  const ValueLookup lookup = get_row_value(snapshot, table, condition.key, loader_, !needs_only_existence(condition));
   if (lookup.is_missing_page) {
     collect_missing_pages();
     return {ConditionResult::Verdict::kMissingPages};

@@ -104,8 +104,9 @@ void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> 
   }
 }
 
-ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
-  RowQuery query{{table, get_handle_trees(snapshot.handles.find(table))}, HashedKey(key)};
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader,
+                          bool needs_value) {
+  RowQuery query{{table, get_handle_trees(snapshot.handles.find(table))}, HashedKey(key), {}, needs_value};
   get_row_values(snapshot, {&query, 1}, loader);
   return query.result;
 }
@@ -122,7 +123,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
       query.result = to_value_lookup({.row = row}, snapshot);
       continue;
     }
-    table_queries.push_back({query.table.trees, query.key});
+    table_queries.push_back({query.table.trees, query.key, {}, query.needs_value});
     row_queries.push_back(&query);
   }
   find_table_rows({table_queries.data(), table_queries.size()}, loader);
@@ -133,7 +134,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
     if (lookup.is_missing_page) {
       __builtin_prefetch(
           loader.get_cache().get_miss_history_address(CachedRow::get_entry_key(query.table.id, query.key)));
-    } else if (lookup.row) {
+    } else if (lookup.row && lookup.leaf != nullptr) {
       loader.offer_row(query.table.id, query.key, *lookup.row, *lookup.leaf, snapshot.checkpoint.id);
     }
   }
@@ -218,6 +219,7 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, uint
     const uint64_t deadline_ms = row.deadline_ms;
     if (row.is_deleted || has_expired(deadline_ms, log_time_ms)) {
       for (const RowCursor* cursor : next) skipped_bytes_ += get_stored_size(cursor->get_row());
+      if (includes_absent_rows_) visit(row.key, {});
     } else if (visible != nullptr) {
       visit(row.key, row.value);
       min_deadline_ms_ = std::min(min_deadline_ms_, deadline_ms);

@@ -34,12 +34,14 @@ struct RowQuery {
   ResolvedTable table;
   HashedKey key;
   ValueLookup result;
+  bool needs_value = true;  // Otherwise the result may have an empty one, which saves the fetch of a large leaf.
 };
 
 // For up to kMaxBatchSize queries. A batch is much faster than its queries one by one.
 void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader);
 
-ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader,
+                          bool needs_value = true);
 
 // Finishes a lookup in `snapshot` whose pages have been fetched, if the first of them is a leaf that has the row: no
 // newer layer has it then. Otherwise the lookup has to be repeated.
@@ -68,6 +70,8 @@ class TableScan {
                      RowVisitor visit);
   // See ScanStatistics.
   void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
+  // Makes it also visit the deleted and expired rows that no merge has removed yet.
+  void include_absent_rows() { includes_absent_rows_ = true; }
   [[nodiscard]] size_t get_skipped_bytes() const { return skipped_bytes_; }
   // Of the rows that it has visited.
   [[nodiscard]] uint64_t get_min_deadline_ms() const { return min_deadline_ms_; }
@@ -83,6 +87,7 @@ class TableScan {
   KeyRange range_;
   Direction direction_;
   bool needs_values_;
+  bool includes_absent_rows_ = false;
   size_t remaining_row_count_;
   size_t read_ahead_bytes_ = 0;
   size_t scanned_bytes_ = 0;

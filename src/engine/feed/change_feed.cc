@@ -68,13 +68,21 @@ Future<FeedBatch> ChangeFeed::read_changes(FeedRequest request) {
 }
 
 Task<> ChangeFeed::answer_request(FeedRequest request, Promise<FeedBatch> promise) {
-  FeedBatch batch = co_await collect_batch(request);
+  FeedBatch batch = co_await collect_batch(request, request.cursor);
+  if (!batch.changes.empty() && purges_.needs_read(batch, *engine_.get_snapshot())) {
+    batch = {batch.get_cursor_before_changes()};
+    if (const Status status = co_await purges_.wait_for_read(get_current_time() + kPurgeCheckTimeout); !status) {
+      refuse_request(batch, Refusal::kUnavailable, kHistoryErrorReason, status.error().message);
+    } else {
+      batch = co_await collect_batch(request, batch.next_cursor);
+    }
+  }
   if (!batch.changes.empty()) co_await refuse_purged_changes(request, batch);
   promise.set_value(std::move(batch));
 }
 
-Task<FeedBatch> ChangeFeed::collect_batch(const FeedRequest& request) {
-  FeedBatch batch{request.cursor};
+Task<FeedBatch> ChangeFeed::collect_batch(const FeedRequest& request, Position cursor) {
+  FeedBatch batch{cursor};
   co_await wait_for_cursor(request, batch);
   if (batch.refusal) co_return batch;
   if (!tail_) restart_tail();

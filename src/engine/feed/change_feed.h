@@ -33,7 +33,8 @@ class ChangeFeed {
   Future<FeedBatch> read_changes(FeedRequest request);
 
  private:
-  Task<FeedBatch> collect_batch(const FeedRequest& request);
+  // No change between the request's cursor and `cursor` is selected.
+  Task<FeedBatch> collect_batch(const FeedRequest& request, Position cursor);
   Task<> answer_request(FeedRequest request, Promise<FeedBatch> promise);
   // Sets a refusal if the node has not reached the cursor by the request's deadline, or has skipped it.
   Task<> wait_for_cursor(const FeedRequest& request, FeedBatch& batch);

@@ -69,7 +69,7 @@ const ChangeChunk* ChangeWindow::append_segment(const Segment& segment) {
 }
 
 void ChangeWindow::skip_segment(const Segment& segment) {
-  while (!chunks_.empty()) remove_oldest_chunk();
+  remove_all_chunks();
   for (const LogRecord& record : segment.records) {
     for (const Operation& operation : record) {
       if (operation.changes_schema()) apply_operation(operation, 0);
@@ -113,6 +113,10 @@ std::optional<Change> ChangeWindow::apply_operation(const Operation& operation, 
     default:
       return std::nullopt;
   }
+}
+
+void ChangeWindow::remove_all_chunks() {
+  while (!chunks_.empty()) remove_oldest_chunk();
 }
 
 void ChangeWindow::limit_memory(size_t max_bytes) {

@@ -29,6 +29,7 @@ class ChangeWindow {
   }
   // As of get_end_position().
   [[nodiscard]] const TableNamesById& get_names() const { return names_; }
+  [[nodiscard]] size_t get_memory_bytes() const { return memory_bytes_; }
   // True if the chunks that end after `position` take at least `byte_count`.
   [[nodiscard]] bool has_bytes_after(Position position, size_t byte_count) const;
 
@@ -36,6 +37,7 @@ class ChangeWindow {
   const ChangeChunk* append_segment(const Segment& segment);
   // `segment` continues the window, which becomes empty and starts at the end of that.
   void skip_segment(const Segment& segment);
+  void remove_all_chunks();
   // It keeps the newest chunk, whatever its size.
   void limit_memory(size_t max_bytes);
   // Removes the chunks that start before `position` and were created before `time`.

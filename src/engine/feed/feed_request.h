@@ -59,6 +59,8 @@ struct FeedRequest {
   size_t max_record_count = kDefaultRowLimit;
   // Until then it waits for a selected change, or for the node to reach `cursor`.
   TimePoint wait_deadline = kDistantPast;
+  TenantId tenant = kNoTenant;  // Whose share of the history it uses.
+  float weight = 1;
 };
 
 // All selected changes after the request's cursor and up to `next_cursor`, unless it has a `refusal`.
@@ -72,6 +74,10 @@ struct FeedBatch {
   std::optional<Refusal> refusal;
   std::string reason;
   std::string store_error;
+
+  // Requires changes. A read from this cursor starts with the same ones. A batch can keep far more memory than its
+  // reply takes, so a request releases it before a wait, and repeats it from here.
+  [[nodiscard]] Position get_cursor_before_changes() const { return changes.front().source->position - 1; }
 };
 
 }  // namespace fstore

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
 
 #include "runtime/base/coverage.h"
 #include "storage/metadata/history_reader.h"
@@ -25,6 +26,14 @@ constexpr double kBytesPerAppliedByte = 4;
 constexpr double kMaxBurstBytes = 4 * kMiB;
 constexpr Duration kStreamIdleTimeout = 15s;
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kStartPollInterval = 10ms;
+// A tenant keeps a stream of its fair share for at least this long.
+constexpr Duration kStreamTurnDuration = 1s;
+// Of all windows. Only the newest chunk can exceed it.
+constexpr size_t kMaxWindowBytes = kMaxStreamCount * 4 * kMiB;
+// Only a large record exceeds it. One stream at a time reads such a segment.
+constexpr size_t kLargeSegmentBytes = 5 * kMiB;
+constexpr size_t kBytesPerResumePoint = 8 * kMiB;
 constexpr uint64_t kSegmentsPerResumePoint = 128;
 constexpr size_t kMaxResumePointCount = 1024;
 constexpr Duration kResumePointLifetime = 10min;
@@ -35,7 +44,16 @@ Result<Root> find_checkpoint_root(const Root& root, Position position) {
   return find_kept_checkpoint(root, {position}).map([&](const KeptCheckpoint& kept) { return root.rewind_to(kept); });
 }
 
+RequestContext make_context(const FeedRequest& request, TimePoint deadline = kNoDeadline) {
+  return {.deadline = deadline, .tenant = request.tenant, .weight = request.weight};
+}
+
 }  // namespace
+
+void HistoryStreams::Stream::assign_to_tenant(const FeedRequest& request) {
+  owner = make_context(request);
+  assignment_time = use_time = get_current_time();
+}
 
 Task<> HistoryStreams::follow_checkpoints() {
   for (Signal& changed = engine_.get_checkpoint_signal();;) {
@@ -49,13 +67,11 @@ Task<> HistoryStreams::follow_checkpoints() {
 Task<Status> HistoryStreams::select_changes(const FeedRequest& request, Position max_position, TimePoint deadline,
                                             FeedBatch& batch) {
   const Position cursor = batch.next_cursor;
-  const Result<Stream*> found = find_or_start_stream(cursor);
+  const Result<StreamPointer> found = co_await wait_for_stream(request, cursor, deadline);
   FSTORE_CO_RETURN_IF_ERROR(found);
-  if (*found == nullptr) {
-    co_await sleep_until(std::min(deadline, get_current_time() + kPollInterval));
-    co_return Status();
-  }
+  if (*found == nullptr) co_return Status();
   Stream& stream = **found;
+  if (count_streams(request.tenant) + 1 < count_streams(stream.owner.tenant)) stream.assign_to_tenant(request);
   stream.first_needed_position = std::min(stream.first_needed_position, cursor);
   stream.max_position = std::max(stream.max_position, max_position);
   const auto record_demand = [&] {
@@ -75,13 +91,27 @@ Task<Status> HistoryStreams::select_changes(const FeedRequest& request, Position
   co_return batch.next_cursor == cursor ? stream.status : Status();
 }
 
-Result<HistoryStreams::Stream*> HistoryStreams::find_or_start_stream(Position cursor) {
-  Stream* closest = nullptr;
-  for (Stream& stream : streams_) {
-    const Position end_position = stream.window.get_end_position();
-    if (stream.window.get_start_position() > cursor) continue;
-    if (end_position > cursor) return &stream;
-    if (stream.status && (closest == nullptr || end_position > closest->window.get_end_position())) closest = &stream;
+Task<Result<HistoryStreams::StreamPointer>> HistoryStreams::wait_for_stream(const FeedRequest& request, Position cursor,
+                                                                            TimePoint deadline) {
+  Result<StreamPointer> found = find_or_start_stream(request, cursor, start_turns_.is_available());
+  if (!found || *found != nullptr) co_return found;
+  const RequestContext context = make_context(request, deadline);
+  const Result<FairSemaphore::Permit> turn = co_await start_turns_.acquire_permit(context);
+  if (!turn) co_return found;
+  found = find_or_start_stream(request, cursor, /*has_turn=*/true);
+  if (!found || *found != nullptr) co_return found;
+  co_await sleep_until(std::min(deadline, get_current_time() + kStartPollInterval));
+  co_return find_or_start_stream(request, cursor, /*has_turn=*/true);
+}
+
+Result<HistoryStreams::StreamPointer> HistoryStreams::find_or_start_stream(const FeedRequest& request, Position cursor,
+                                                                           bool has_turn) {
+  StreamPointer closest;
+  for (const StreamPointer& stream : streams_) {
+    const Position end_position = stream->window.get_end_position();
+    if (stream->window.get_start_position() > cursor) continue;
+    if (end_position > cursor) return stream;
+    if (stream->status && (closest == nullptr || end_position > closest->window.get_end_position())) closest = stream;
   }
 
   // Each candidate is at least at this checkpoint, so it is in the history.
@@ -104,27 +134,64 @@ Result<HistoryStreams::Stream*> HistoryStreams::find_or_start_stream(Position cu
   if (resume_point != resume_points_.end()) position = std::max(position, resume_point->first);
 
   if (closest != nullptr && closest->window.get_end_position() >= position) return closest;
-  if (!try_make_room()) return nullptr;
-  if (resume_point != resume_points_.end() && resume_point->first == position) {
-    Stream& stream = streams_.emplace_back(position, resume_point->second.names);
-    stream.task.spawn(run_stream(stream, resume_point->second.next_slot));
-  } else if (adopted != nullptr && adopted->position == position) {
-    Stream& stream = streams_.emplace_back(position, checkpoints_.restore_names(*snapshot, *adopted));
-    stream.task.spawn(run_stream(stream, adopted->next_slot));
-  } else {
-    Stream& stream = streams_.emplace_back(position, TableNamesById());
-    stream.task.spawn(run_from_catalog(stream, std::move(*checkpoint_root)));
+  // An eviction changes the resume points.
+  std::optional<ResumePoint> start_point;
+  if (resume_point != resume_points_.end() && resume_point->first == position) start_point = resume_point->second;
+  if (!has_turn || !try_make_room(request.tenant)) return nullptr;
+  if (!start_point && adopted != nullptr && adopted->position == position) {
+    start_point = {adopted->next_slot, checkpoints_.restore_names(*snapshot, *adopted)};
   }
-  return &streams_.back();
+  auto stream = std::make_shared<Stream>(position, start_point ? start_point->names : TableNamesById());
+  streams_.push_back(stream);
+  stream->assign_to_tenant(request);
+  stream->task.spawn(start_point ? run_stream(*stream, start_point->next_slot)
+                                 : run_from_catalog(*stream, std::move(*checkpoint_root)));
+  return stream;
 }
 
-bool HistoryStreams::try_make_room() {
+size_t HistoryStreams::count_streams(TenantId tenant) const {
+  return std::ranges::count(streams_, tenant, [](const StreamPointer& stream) { return stream->owner.tenant; });
+}
+
+bool HistoryStreams::can_evict(const Stream& stream, TenantId tenant) const {
+  const TimePoint now = get_current_time();
+  const bool is_idle = stream.waiter_count == 0;
+  const size_t owner_count = count_streams(stream.owner.tenant);
+  const size_t new_count = count_streams(tenant) + (stream.owner.tenant == tenant ? 0 : 1);
+  if (owner_count > new_count) return true;
+  if (owner_count < new_count) return is_idle && now - stream.use_time >= kStreamTurnDuration;
+  // Each turn reads at least one segment, and the next continues at its resume point.
+  return is_idle || (stream.next_slot && now - stream.assignment_time >= kStreamTurnDuration);
+}
+
+bool HistoryStreams::try_make_room(TenantId tenant) {
   if (streams_.size() < kMaxStreamCount) return true;
-  const auto victim = std::ranges::min_element(
-      streams_, {}, [](const Stream& stream) { return std::pair(stream.waiter_count > 0, stream.use_time); });
-  if (victim->waiter_count > 0) return false;
+  const auto victim = std::ranges::min_element(streams_, {}, [&](const StreamPointer& stream) {
+    return std::tuple(!can_evict(*stream, tenant), stream->waiter_count > 0, stream->use_time);
+  });
+  Stream& stream = **victim;
+  if (!can_evict(stream, tenant)) return false;
+  if (stream.next_slot) add_resume_point(stream, *stream.next_slot);
+  stream.task.cancel_all();
+  stream.large_read_permit.reset();
+  stream.progress.notify_all();
   streams_.erase(victim);
   return true;
+}
+
+size_t HistoryStreams::get_window_bytes() const {
+  size_t byte_count = 0;
+  for (const StreamPointer& stream : streams_) byte_count += stream->window.get_memory_bytes();
+  return byte_count;
+}
+
+void HistoryStreams::limit_windows(const Stream& kept_stream) {
+  while (get_window_bytes() > std::max(kMaxWindowBytes, kept_stream.window.get_memory_bytes())) {
+    const auto victim = std::ranges::min_element(streams_, {}, [&](const StreamPointer& stream) {
+      return std::pair(stream.get() == &kept_stream || stream->window.get_memory_bytes() == 0, stream->use_time);
+    });
+    (*victim)->window.remove_all_chunks();
+  }
 }
 
 Task<> HistoryStreams::run_from_catalog(Stream& stream, Root checkpoint_root) {
@@ -148,39 +215,56 @@ Task<> HistoryStreams::run_stream(Stream& stream, LogSlot slot) {
   std::optional<LogCursor> cursor;
   while (true) {
     while (window.get_end_position() >= stream.max_position ||
-           window.has_bytes_after(stream.last_needed_position, kDecodedAheadBytes)) {
+           window.has_bytes_after(stream.last_needed_position, kDecodedAheadBytes) ||
+           (window.get_end_position() > stream.last_needed_position &&
+            get_window_bytes() + kDecodedAheadBytes > kMaxWindowBytes)) {
       co_await stream.demand.wait();
     }
     if (const std::shared_ptr<const Root> newest = roots_.get_newest_root(); newest->version != root.version) {
       root = *newest;
     }
     if (!cursor) cursor.emplace(store_, root, slot, RetryLimit());
-    cursor->set_read_ahead(get_read_ahead_options());
-    const Result<std::optional<Segment>> next = co_await cursor->read_segment(window.get_end_position());
+    cursor->set_read_ahead(get_read_ahead_options(stream));
+    Result<std::optional<Segment>> next = co_await cursor->read_segment(window.get_end_position());
+    // It covers the segment until that is in the window.
+    const std::optional<FairSemaphore::Permit> large_read_permit = std::exchange(stream.large_read_permit, {});
     if (!next) {
       stream.status = tl::unexpected(next.error());
       co_return stream.progress.notify_all();
     }
-    const std::optional<Segment>& segment = *next;
+    std::optional<Segment>& segment = *next;
     if (!segment) {
       record_rare_branch("feed waits for the batches of log nodes to reach the store");
       cursor.reset();
       co_await sleep_for(kPollInterval);
       continue;
     }
+    const size_t byte_count = segment->bytes->size();
+    const Result<FairSemaphore::Permit> turn = co_await decoding_turns_.acquire_permit(stream.owner, byte_count);
+    add_segment(stream, *segment, slot, cursor->get_slot());
     slot = cursor->get_slot();
-    if (segment->get_end_position() <= stream.first_needed_position) {
-      window.skip_segment(*segment);
-    } else if (const ChangeChunk* chunk = window.append_segment(*segment)) {
-      // No request has to read a chunk again that was decoded ahead for it.
-      window.limit_memory(2 * kDecodedAheadBytes + chunk->get_memory_bytes());
-    }
-    if (slot.sequence % kSegmentsPerResumePoint == 0) add_resume_point(stream, slot);
-    if (window.get_end_position() > stream.wakeup_position) {
-      stream.wakeup_position = UINT64_MAX;
-      stream.progress.notify_all();
-    }
-    co_await sleep_for(charge_read(segment->bytes->size()));
+    segment.reset();
+    // The waiters select their changes before the next turn can empty the window.
+    co_await sleep_for(charge_read(byte_count));
+  }
+}
+
+void HistoryStreams::add_segment(Stream& stream, const Segment& segment, LogSlot slot, LogSlot next_slot) {
+  ChangeWindow& window = stream.window;
+  stream.unmarked_bytes += segment.bytes->size();
+  if (stream.unmarked_bytes >= kBytesPerResumePoint) add_resume_point(stream, slot);
+  if (segment.get_end_position() <= stream.first_needed_position) {
+    window.skip_segment(segment);
+  } else if (const ChangeChunk* chunk = window.append_segment(segment)) {
+    // No request has to read a chunk again that was decoded ahead for it.
+    window.limit_memory(2 * kDecodedAheadBytes + chunk->get_memory_bytes());
+    limit_windows(stream);
+  }
+  stream.next_slot = next_slot;
+  if (next_slot.sequence % kSegmentsPerResumePoint == 0) add_resume_point(stream, next_slot);
+  if (window.get_end_position() > stream.wakeup_position) {
+    stream.wakeup_position = UINT64_MAX;
+    stream.progress.notify_all();
   }
 }
 
@@ -195,14 +279,24 @@ Duration HistoryStreams::charge_read(size_t byte_count) {
   return std::chrono::duration_cast<Duration>(Seconds(std::max(-credit_bytes_, 0.0) / kBaseBytesPerSecond));
 }
 
-ReadAheadOptions HistoryStreams::get_read_ahead_options() const {
-  return {.max_count = std::min(kMaxReadAheadCount, read_ahead_bytes_ / kMinBudgetPerSegmentBytes) / streams_.size(),
-          .max_bytes = read_ahead_bytes_ / streams_.size(),
+ReadAheadOptions HistoryStreams::get_read_ahead_options(Stream& stream) {
+  boost::container::flat_set<TenantId> tenants;
+  for (const StreamPointer& other : streams_) tenants.insert(other->owner.tenant);
+  const size_t divisor = tenants.size() * count_streams(stream.owner.tenant);
+  return {.max_count = std::min(kMaxReadAheadCount, read_ahead_bytes_ / kMinBudgetPerSegmentBytes) / divisor,
+          .max_bytes = read_ahead_bytes_ / divisor,
           .ordinary_segment_bytes = kOrdinarySegmentBytes,
-          .priority = Priority::kBackground};
+          .priority = Priority::kBackground,
+          .wait_for_large_read = [this, &stream] { return wait_for_large_read(stream); },
+          .large_segment_bytes = kLargeSegmentBytes};
 }
 
-void HistoryStreams::add_resume_point(const Stream& stream, LogSlot next_slot) {
+Task<> HistoryStreams::wait_for_large_read(Stream& stream) {
+  if (!stream.large_read_permit) stream.large_read_permit = *co_await large_reads_.acquire_permit(stream.owner);
+}
+
+void HistoryStreams::add_resume_point(Stream& stream, LogSlot next_slot) {
+  stream.unmarked_bytes = 0;
   resume_points_.insert_or_assign(stream.window.get_end_position(),
                                   ResumePoint{next_slot, stream.window.get_names(), get_current_time()});
   if (resume_points_.size() <= kMaxResumePointCount) return;
@@ -212,8 +306,8 @@ void HistoryStreams::add_resume_point(const Stream& stream, LogSlot next_slot) {
 
 void HistoryStreams::remove_unused_state() {
   const TimePoint now = get_current_time();
-  streams_.remove_if([&](const Stream& stream) {
-    return stream.waiter_count == 0 && (!stream.status || now - stream.use_time > kStreamIdleTimeout);
+  std::erase_if(streams_, [&](const StreamPointer& stream) {
+    return stream->waiter_count == 0 && (!stream->status || now - stream->use_time > kStreamIdleTimeout);
   });
   std::erase_if(resume_points_,
                 [&](const auto& entry) { return now - entry.second.creation_time > kResumePointLifetime; });

@@ -15,14 +15,18 @@ bool may_be_purged(const Change& change, const PurgeDeadline& purge, const Table
   return purge.scope.contains(table) || current_names.find_table(change.table->get_name()) != table;
 }
 
+// A purge waits until each node has adopted a checkpoint that includes it.
+bool is_after_all_purges(const FeedBatch& batch, const Snapshot& snapshot) {
+  return batch.changes.front().source->position > snapshot.checkpoint.point.position;
+}
+
 }  // namespace
 
-Task<Result<std::optional<Position>>> PurgeCheck::find_purge(const FeedBatch& batch, const Snapshot& snapshot,
-                                                             TimePoint deadline) {
-  // A purge waits until each node has adopted a checkpoint that includes it.
-  if (batch.changes.front().source->position > snapshot.checkpoint.point.position) {
-    co_return std::nullopt;
-  }
+bool PurgeCheck::needs_read(const FeedBatch& batch, const Snapshot& snapshot) const {
+  return !is_after_all_purges(batch, snapshot) && read_time_ < get_current_time() - kMaxAge;
+}
+
+Task<Status> PurgeCheck::wait_for_read(TimePoint deadline) {
   const TimePoint min_read_time = get_current_time() - kMaxAge;
   // It starts early, so that a consumer that catches up does not wait for it.
   if (read_time_ < min_read_time + kMaxAge / 2 && read_task_.get_task_count() == 0) read_task_.spawn(read_purges());
@@ -34,6 +38,13 @@ Task<Result<std::optional<Position>>> PurgeCheck::find_purge(const FeedBatch& ba
     if (read_task_.get_task_count() > 0) co_await read_finished_.wait(deadline);
     if (read_task_.get_task_count() == 0) FSTORE_CO_RETURN_IF_ERROR(read_status_);
   }
+  co_return Status();
+}
+
+Task<Result<std::optional<Position>>> PurgeCheck::find_purge(const FeedBatch& batch, const Snapshot& snapshot,
+                                                             TimePoint deadline) {
+  if (is_after_all_purges(batch, snapshot)) co_return std::nullopt;
+  FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_read(deadline));
   std::optional<Position> position;
   for (const PurgeDeadline& purge : purges_.entries) {
     const Position purge_position = purge.first_checkpoint.point.position;

@@ -18,6 +18,9 @@ class PurgeCheck {
 
   explicit PurgeCheck(ObjectStore& store) : store_(store) {}
 
+  // True if find_purge() would wait for the store.
+  [[nodiscard]] bool needs_read(const FeedBatch& batch, const Snapshot& snapshot) const;
+  Task<Status> wait_for_read(TimePoint deadline);
   // Returns the position of the last purge that may have erased a change of `batch`, which has changes. `snapshot` is
   // the current one.
   Task<Result<std::optional<Position>>> find_purge(const FeedBatch& batch, const Snapshot& snapshot,

@@ -1,8 +1,12 @@
 #include "engine/reads/cursor_scan.h"
 
-#include "engine/reads/glob_pattern.h"
-
 namespace fstore {
+namespace {
+
+// A step of a PatternMatch takes as long as copying this many bytes.
+constexpr size_t kMatchStepBytes = 4;
+
+}  // namespace
 
 uint64_t ScanCursors::compute_cursor(TableId table, std::string_view key) {
   constexpr uint64_t kMaxCursor = (uint64_t{1} << 53) - 1;
@@ -44,11 +48,21 @@ void CursorScan::start_scan(std::string_view first_key) {
   // The key after the last examined one gives the next cursor.
   const size_t limit = is_searching_ || remaining_count_ == SIZE_MAX ? SIZE_MAX : remaining_count_ + 1;
   scan_.emplace(table_, std::move(range), Direction::kForward, limit, /*needs_values=*/false);
+  if (is_searching_) scan_->include_absent_rows();
 }
 
 TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snapshot& snapshot, const TableTrees& trees,
                                           PageLoader& loader, size_t budget_bytes, KeyVisitor visit) {
   std::optional<std::string> restart_key;
+  const size_t max_step_count = budget_bytes / kMatchStepBytes;
+  size_t remaining_step_count = max_step_count;
+  // Returns false if the next slice has to start with `key`.
+  const auto try_match_key = [&](std::string_view key) {
+    const std::optional<bool> is_match = match_.continue_match(request.pattern, key, remaining_step_count);
+    if (!is_match) return false;
+    match_ = {};
+    return !*is_match || visit(key);
+  };
   const auto examine_key = [&](std::string_view key, std::string_view /*value*/) {
     if (restart_key) return;
     ++visited_count_;
@@ -56,7 +70,7 @@ TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snap
       if (ScanCursors::compute_cursor(table_, key) == request.cursor) restart_key = key;
     } else if (remaining_count_ == 0) {
       next_cursor_ = request.cursors->add_key(table_, key);
-    } else if (matches_pattern(request.pattern, key) && !visit(key)) {
+    } else if (!try_match_key(key)) {
       restart_key = key;
     } else if (remaining_count_ != SIZE_MAX) {
       --remaining_count_;
@@ -64,6 +78,7 @@ TableScan::Progress CursorScan::run_slice(const ReadRequest& request, const Snap
   };
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   const TableScan::Progress progress = scan_->run_slice(snapshot, trees, loader, budget_bytes, examine_key);
+  match_work_bytes_ = (max_step_count - remaining_step_count) * kMatchStepBytes;
   if (!restart_key && (!is_searching_ || progress != TableScan::Progress::kFinished)) return progress;
   if (!is_searching_) min_deadline_ms_ = get_min_deadline_ms();
   is_searching_ = !restart_key && std::exchange(has_skipped_keys_, false);

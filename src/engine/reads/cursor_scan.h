@@ -8,6 +8,7 @@
 #include <string>
 
 #include "engine/core/reads.h"
+#include "engine/reads/glob_pattern.h"
 #include "engine/reads/read_request.h"
 #include "runtime/base/mutex.h"
 
@@ -33,8 +34,9 @@ class ScanCursors {
 
 // Examines up to `limit` keys in order, starting at a cursor, and returns those that match the pattern.
 //
-// A cursor is the hash of the next key to examine. A node that does not remember that key searches for it. If the key
-// has been deleted too, the iteration starts again, which repeats keys but skips none.
+// A cursor is the hash of the next key to examine. A node that does not remember that key searches for it, also among
+// the deleted and expired rows. If a merge has removed it, the iteration starts again, which repeats keys but skips
+// none.
 class CursorScan {
  public:
   // Returns false to refuse the key, with which the next slice then starts.
@@ -47,6 +49,8 @@ class CursorScan {
                                 PageLoader& loader, size_t budget_bytes, KeyVisitor visit);
   void set_read_ahead_bytes(size_t byte_count) { read_ahead_bytes_ = byte_count; }
   [[nodiscard]] size_t get_progress_counter() const { return visited_count_ + scan_->get_skipped_bytes(); }
+  // Of the last slice, in bytes copied. It is at most that slice's budget.
+  [[nodiscard]] size_t get_match_work_bytes() const { return match_work_bytes_; }
   // Of the rows that it has examined.
   [[nodiscard]] uint64_t get_min_deadline_ms() const {
     return std::min(min_deadline_ms_, scan_->get_min_deadline_ms());
@@ -63,6 +67,8 @@ class CursorScan {
   bool is_searching_ = false;
   bool has_skipped_keys_ = false;  // The search has begun at a recent key.
   size_t visited_count_ = 0;
+  PatternMatch match_;  // Of the next key.
+  size_t match_work_bytes_ = 0;
   size_t read_ahead_bytes_ = 0;
   uint64_t next_cursor_ = 0;
   uint64_t min_deadline_ms_ = kNoDeadlineMs;  // Without the rows of `scan_`.

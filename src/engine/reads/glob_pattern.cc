@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 
 namespace fstore {
 namespace {
@@ -43,27 +42,30 @@ bool take_element(std::string_view& pattern, char byte) {
 
 }  // namespace
 
-bool matches_pattern(std::string_view pattern, std::string_view key) {
-  // After a mismatch, only the last '*' needs to take another byte.
-  std::optional<std::string_view> retry_pattern;
-  std::string_view retry_key;
-  while (!key.empty()) {
-    if (pattern.starts_with('*')) {
-      pattern.remove_prefix(1);
-      if (pattern.empty()) return true;
-      retry_pattern = pattern;
-      retry_key = key;
-    } else if (!pattern.empty() && take_element(pattern, key.front())) {
-      key.remove_prefix(1);
-    } else if (retry_pattern) {
-      pattern = *retry_pattern;
-      retry_key.remove_prefix(1);
-      key = retry_key;
+std::optional<bool> PatternMatch::continue_match(std::string_view pattern, std::string_view key,
+                                                 size_t& remaining_step_count) {
+  while (next_.key < key.size()) {
+    if (remaining_step_count == 0) return std::nullopt;
+    std::string_view rest = pattern.substr(next_.pattern);
+    if (rest.starts_with('*')) {
+      --remaining_step_count;
+      if (++next_.pattern == pattern.size()) return true;
+      retry_ = next_;
+      continue;
+    }
+    const bool is_match = !rest.empty() && take_element(rest, key[next_.key]);
+    const size_t end_offset = pattern.size() - rest.size();
+    remaining_step_count -= std::clamp<size_t>(end_offset - next_.pattern, 1, remaining_step_count);
+    if (is_match) {
+      next_ = {end_offset, next_.key + 1};
+    } else if (retry_) {
+      ++retry_->key;
+      next_ = *retry_;
     } else {
       return false;
     }
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+  return pattern.find_first_not_of('*', next_.pattern) == std::string_view::npos;
 }
 
 std::string get_literal_prefix(std::string_view pattern) {

@@ -37,8 +37,15 @@ PendingRead::~PendingRead() {
   if (has_prefetched_pages_) prefetch_share_->remove_fetch();
 }
 
+void PendingRead::pin_snapshot(const Snapshot& snapshot) {
+  if (get_snapshot() == &snapshot) return;
+  pin_ = service_.pins.pin_snapshot(snapshot);
+  overlay_copy_.reset();
+  has_overlay_copy_ended_ = false;
+}
+
 void PendingRead::start_execution(const FirstLookup& lookup) {
-  pin_ = service_.pin_snapshot(*lookup.snapshot);
+  pin_snapshot(*lookup.snapshot);
   result_point_ = lookup.snapshot->point;
   result_.clear();
   outcome_.reset();
@@ -68,7 +75,7 @@ void PendingRead::continue_execution(const Snapshot& snapshot) {
   if (get_snapshot() == &snapshot) return;
   if (!try_keep_result(snapshot)) return start_execution({&snapshot});
   execution_.reset();
-  pin_ = service_.pin_snapshot(snapshot);
+  pin_snapshot(snapshot);
 }
 
 bool PendingRead::try_keep_result(const Snapshot& snapshot) {
@@ -117,7 +124,7 @@ Task<> PendingRead::run_prefetch() {
     update_prefetch_share();
     const Status status = co_await fetch_pages(deadline);
     is_shed_ = has_error_code(status, ErrorCode::kOverloaded);
-    if (!status) break;
+    if (!status || get_snapshot() == nullptr) break;
     advance(std::nullopt);
   }
   release_snapshot();
@@ -145,9 +152,27 @@ PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
                             [&](size_t result_bytes) { return allocate_result(result_bytes, owner); }, &visit_part);
   work_bytes_ += execution_->get_slice_bytes();
   if (progress_ == Progress::kFinished || progress_ == Progress::kNoTable) {
-    outcome_ = make_read_outcome(**pin_, *execution_, progress_);
+    outcome_ = make_read_outcome(*get_snapshot(), *execution_, progress_);
   }
   return progress_;
+}
+
+bool PendingRead::copy_overlay_slice(MemoryOwner owner) {
+  // The copy at most doubles the work of the scan.
+  if (request_.type != ReadRequest::Type::kScan || work_bytes_ < TableOverlayCopy::kMaxBytes ||
+      has_overlay_copy_ended_ || get_snapshot() == nullptr || !pin_->counts_toward_budget()) {
+    return false;
+  }
+  if (!overlay_copy_) overlay_copy_ = std::make_unique<TableOverlayCopy>(service_.memory);
+  const TableOverlayCopy::Progress progress = overlay_copy_->run_slice(request_, *get_snapshot(), owner);
+  has_overlay_copy_ended_ = progress != TableOverlayCopy::Progress::kBudgetExhausted;
+  if (progress == TableOverlayCopy::Progress::kTooLarge) overlay_copy_.reset();
+  if (progress == TableOverlayCopy::Progress::kFinished) {
+    record_rare_branch("scan moved to a copy of its table's overlay");
+    pin_ = std::make_shared<ReadPin>(*overlay_copy_->take_snapshot(*get_snapshot()), service_.reclaimer);
+    execution_->replace_snapshot(*get_snapshot());
+  }
+  return true;
 }
 
 size_t PendingRead::get_read_ahead_bytes() const {

@@ -6,6 +6,7 @@
 #include "admission/memory_reservation.h"
 #include "engine/reads/prefetch_share.h"
 #include "engine/reads/read_execution.h"
+#include "engine/reads/table_overlay_copy.h"
 #include "runtime/base/task_group.h"
 
 namespace fstore {
@@ -53,8 +54,11 @@ class PendingRead final : private FetchObserver {
 
   [[nodiscard]] const ReadRequest& get_request() const { return request_; }
   [[nodiscard]] const RequestContext& get_context() const { return context_; }
-  // Null before start_execution() and after release_snapshot().
-  [[nodiscard]] const Snapshot* get_snapshot() const { return pin_ ? &**pin_ : nullptr; }
+  // Null before start_execution(), after release_snapshot(), and once its ReadPin is revoked. The execution then has to
+  // start again.
+  [[nodiscard]] const Snapshot* get_snapshot() const { return pin_ ? pin_->get_snapshot() : nullptr; }
+  // Returns the new count.
+  int count_lost_snapshot() { return ++lost_snapshot_count_; }
   // Continues from `lookup`, which has a snapshot. It discards an earlier result, but keeps the pinned pages.
   void start_execution(const FirstLookup& lookup);
 
@@ -64,6 +68,7 @@ class PendingRead final : private FetchObserver {
   void release_snapshot() {
     execution_.reset();
     pin_.reset();
+    overlay_copy_.reset();
   }
 
   // Starts ahead of its turn, and fetches pages as long as they are few and memory is free. That affects only speed.
@@ -74,6 +79,9 @@ class PendingRead final : private FetchObserver {
   // The rest requires !is_prefetching().
   // Runs one slice, unless the execution has ended or has pages to fetch.
   Progress advance(std::optional<MemoryOwner> owner);
+  // A long scan that has outlived an adoption moves to a TableOverlayCopy, so that writes to other tables cannot
+  // revoke its pin. Returns true if it has done a slice of that work.
+  bool copy_overlay_slice(MemoryOwner owner);
   // After kMissingPages and kResultFull. The latter follows a failure of the former, and may restart the execution.
   [[nodiscard]] bool try_reserve_memory(std::optional<MemoryOwner> owner);
   Task<bool> wait_for_memory(MemoryOwner owner, TimePoint deadline);
@@ -105,6 +113,7 @@ class PendingRead final : private FetchObserver {
   [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_->get_usage(); }
 
  private:
+  void pin_snapshot(const Snapshot& snapshot);
   bool try_continue_slice(FirstSlice& slice);
   // Besides its result.
   [[nodiscard]] size_t get_retained_bytes() const {
@@ -128,7 +137,8 @@ class PendingRead final : private FetchObserver {
   std::shared_ptr<MemoryReservation> memory_;
   size_t required_bytes_ = 0;  // What the reservation must grow to.
   size_t restart_bytes_ = 0;   // What it has waited for after its last restart.
-  SharedSnapshotPin pin_;
+  std::shared_ptr<const ReadPin> pin_;
+  std::unique_ptr<TableOverlayCopy> overlay_copy_;
   PageLoader loader_;
   std::optional<ReadExecution> execution_;
   Progress progress_ = Progress::kBudgetExhausted;
@@ -138,6 +148,8 @@ class PendingRead final : private FetchObserver {
   ReadWaits waits_;
   size_t work_bytes_ = 0;
   size_t charged_bytes_ = 0;  // To a turn.
+  int lost_snapshot_count_ = 0;
+  bool has_overlay_copy_ended_ = false;
   bool is_shed_ = false;
   bool has_fetched_ = false;
   bool has_prefetched_pages_ = false;

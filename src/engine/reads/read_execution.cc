@@ -50,6 +50,7 @@ ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAll
                             : request_->type == ReadRequest::Type::kListTables ? list_tables(visit, allocate)
                                                                                : Progress::kFinished;
   slice_bytes_ = progress == Progress::kBudgetExhausted ? kSliceBytes : kSeekCostBytes + result_bytes_ - start_bytes;
+  if (cursor_scan_) slice_bytes_ += cursor_scan_->get_match_work_bytes();
   return progress;
 }
 
@@ -136,14 +137,16 @@ bool ReadExecution::try_postpone_fetch(size_t next_index) {
 }
 
 ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch) {
+  const bool needs_values =
+      request_->row_result == ReadRequest::RowResult::kValue || request_->row_result == ReadRequest::RowResult::kLength;
   KnownRows known_rows;
   for (size_t index = begin_index; index < end_index; ++index) {
     const std::string_view key = request_->get_key(index);
-    if (!known_rows.emplace_back(probed_rows_.find_row(index, key, snapshot_, *loader_))) {
-      batch.add_row(request_->get_table(index), key);
+    if (!known_rows.emplace_back(probed_rows_.find_row(index, key, *snapshot_, *loader_))) {
+      batch.add_row(request_->get_table(index), key, needs_values);
     }
   }
-  if (batch.get_row_count() > 0) batch.look_up_rows(snapshot_, tables_, *loader_);
+  if (batch.get_row_count() > 0) batch.look_up_rows(*snapshot_, tables_, *loader_);
   return known_rows;
 }
 
@@ -153,7 +156,7 @@ ReadExecution::Progress ReadExecution::visit_value(const ValueLookup& lookup, El
   const std::string_view bytes = value.value_or("");
   min_deadline_ms_ = std::min(min_deadline_ms_, lookup.deadline_ms);
   if (request_->row_result != ReadRequest::RowResult::kValue) {
-    number_ += measure_row(request_->row_result, lookup, snapshot_.log_time_ms);
+    number_ += measure_row(request_->row_result, lookup, snapshot_->log_time_ms);
     ++element_count_;
     return Progress::kFinished;
   }
@@ -187,7 +190,7 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
   const bool needs_values = request_->scan_result == ReadRequest::ScanResult::kRows;
   const size_t elements_per_row = needs_values ? 2 : 1;
   ResolvedTable table;
-  tables_.find_tables(snapshot_, {&request_->table, 1}, &table);
+  tables_.find_tables(*snapshot_, {&request_->table, 1}, &table);
   if (table.id == kNoTable) {
     missing_table_ = request_->table;
     return request_->is_table_optional ? Progress::kFinished : Progress::kNoTable;
@@ -197,7 +200,7 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
   if (!scan_) scan_.emplace(table.id, request_->get_key_range(), request_->direction, request_->limit, needs_values);
   scan_->set_read_ahead_bytes(read_ahead_bytes_);
   std::optional<std::string> refused_key;
-  const auto progress = scan_->run_slice(snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key, auto value) {
+  const auto progress = scan_->run_slice(*snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key, auto value) {
     if (refused_key) return;
     const size_t byte_count = key.size() + (needs_values ? value.size() : 0) + elements_per_row * kElementOverheadBytes;
     if (!request_->is_count() && !try_extend_result(byte_count, allocate)) {
@@ -232,7 +235,7 @@ ReadExecution::Progress ReadExecution::scan_matching_keys(const ResolvedTable& t
   cursor_scan_->set_read_ahead_bytes(read_ahead_bytes_);
   bool is_result_full = false;
   const auto progress =
-      cursor_scan_->run_slice(*request_, snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key) {
+      cursor_scan_->run_slice(*request_, *snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key) {
         is_result_full = !try_extend_result(key.size() + kElementOverheadBytes, allocate);
         if (is_result_full) return false;
         visit(key);
@@ -257,7 +260,7 @@ ReadExecution::Progress ReadExecution::list_tables(ElementVisitor visit, ResultA
     KeyRange range = *remaining_names_;
     range.intersect_with_prefix(prefix);
     if (element_count_ == end_count || (range.upper && *range.upper <= range.lower)) continue;
-    snapshot_.names.visit_names(range, end_count - element_count_, [&](std::string_view name) {
+    snapshot_->names.visit_names(range, end_count - element_count_, [&](std::string_view name) {
       visit(name);
       last_name = name;
       result_bytes_ += name.size() + kElementOverheadBytes;

@@ -28,12 +28,14 @@ class ReadExecution {
 
   // The references must outlive it.
   ReadExecution(const ReadRequest& request, const Snapshot& snapshot, TableCache& tables, PageLoader& loader)
-      : request_(&request), snapshot_(snapshot), tables_(tables), loader_(&loader) {}
+      : request_(&request), snapshot_(&snapshot), tables_(tables), loader_(&loader) {}
   // Makes it continue with a copy of its request, and with a loader that has the pinned and missing pages of its own.
   void rebind(const ReadRequest& request, PageLoader& loader) {
     request_ = &request;
     loader_ = &loader;
   }
+  // Makes a scan continue with a snapshot that has the same rows in its range.
+  void replace_snapshot(const Snapshot& snapshot) { snapshot_ = &snapshot; }
 
   // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice. After
   // kResultFull, `allocate` has refused the next element, which the next slice starts with.
@@ -84,7 +86,7 @@ class ReadExecution {
   bool try_extend_result(size_t byte_count, ResultAllocator allocate);
 
   const ReadRequest* request_;
-  const Snapshot& snapshot_;
+  const Snapshot* snapshot_;
   TableCache& tables_;
   PageLoader* loader_;
   size_t element_count_ = 0;

@@ -8,7 +8,7 @@
 #include "engine/core/engine.h"
 #include "engine/core/table_cache.h"
 #include "engine/reads/pause_detector.h"
-#include "engine/reads/snapshot_budget.h"
+#include "engine/reads/read_pins.h"
 #include "runtime/metrics/counter.h"
 #include "runtime/metrics/duration_histogram.h"
 
@@ -26,9 +26,6 @@ struct ReadCounters {
   Counter store_misses;
   DurationHistogram deferred_read_durations;  // Without the reads that waited for a position or for freshness.
 };
-
-// Shared by reads of one thread only, so its reference count is in that thread's CPU cache.
-using SharedSnapshotPin = std::shared_ptr<const SnapshotPin>;
 
 // The node, as the reads of one thread use it. Everything that it refers to outlives it.
 struct ReadEnvironment {
@@ -48,24 +45,16 @@ struct ReadEnvironment {
 class ReadService : public ReadEnvironment {
  public:
   explicit ReadService(ReadEnvironment environment) : ReadEnvironment(std::move(environment)) {}
-  ~ReadService();
   ReadService(const ReadService&) = delete;
   ReadService& operator=(const ReadService&) = delete;
 
-  // Inside the ReadSection that obtained `snapshot`. A SnapshotPin writes a counter and takes a lock that all threads
-  // share, so the reads of some milliseconds use the same one.
-  SharedSnapshotPin pin_snapshot(const Snapshot& snapshot);
-
+  ReadPins pins{executor, engine, reclaimer, snapshots};
   TableCache tables;
   size_t prefetching_session_count = 0;
   Reclaimer::Reader reader{reclaimer};
   LoadShedder shedder{executor.get_time()};
   TurnScheduler turns{executor};
   PauseDetector pauses{executor};
-
- private:
-  SharedSnapshotPin recent_pin_;
-  TimerId release_timer_;  // Runs while recent_pin_ is set.
 };
 
 }  // namespace fstore

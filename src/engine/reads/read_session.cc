@@ -141,6 +141,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     }
     if (!failure) failure = co_await finish_execution(read, owner, fetch_start_time);
     if (failure) co_return std::move(*failure);
+    if (read.get_snapshot() == nullptr) continue;
 
     const ReadSection section(service_.reader);
     const Snapshot& snapshot = *read.get_snapshot();
@@ -148,7 +149,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     if (request.options.max_staleness) now = service_.pauses.read_time(now);
     if (const std::optional<Refusal> refusal = check_snapshot(request, &snapshot, now)) {
       record_rare_branch("read failed its final check");
-      if (!wait_start_time) wait_start_time = now;
+      wait_start_time = wait_start_time.value_or(now);
       fetch_start_time = now;
       // The first execution has pinned the pages, so one repetition is worthwhile even with WAIT 0.
       if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
@@ -247,24 +248,27 @@ TimePoint ReadSession::get_fetch_start_time(const PendingRead& read) const {
 }
 
 Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read, MemoryOwner owner,
-                                                               TimePoint start_time) {
+                                                               TimePoint& start_time) {
   const TimePoint arrival_time = read.get_request().arrival_time;
   FailedWait& failed_fetch = failed_waits_[static_cast<size_t>(Refusal::kUnavailable)];
   const CpuFlow flow{get_bulk_flow_id(read.get_context().tenant), read.get_context().weight};
-  for (size_t progress_counter = 0;;) {
+  for (size_t progress_counter = 0; read.get_snapshot() != nullptr;) {
     const Progress progress = read.advance(owner);
     if (progress == Progress::kNoTable) co_return std::nullopt;
     if (is_result_too_large(read)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kTooLarge};
     if (progress == Progress::kFinished) co_return std::nullopt;
     // A long read takes turns, and has a new timeout whenever it has produced rows or passed deleted ones.
     if (progress == Progress::kBudgetExhausted || read.get_uncharged_bytes() >= kTurnBytes) {
-      co_await service_.turns.wait_for_turn(flow);
-      service_.turns.record_work(std::max(kTurnBytes, read.take_uncharged_bytes()), flow, service_.executor.get_time());
+      do {
+        co_await service_.turns.wait_for_turn(flow);
+        service_.turns.record_work(std::max(kTurnBytes, read.take_uncharged_bytes()), flow,
+                                   service_.executor.get_time());
+      } while (read.copy_overlay_slice(owner));
     }
     if (std::exchange(progress_counter, read.get_progress_counter()) != read.get_progress_counter()) {
       start_time = get_fetch_start_time(read);
     }
-    if (progress == Progress::kBudgetExhausted) continue;
+    if (progress == Progress::kBudgetExhausted || read.get_snapshot() == nullptr) continue;
 
     if (!read.try_reserve_memory(owner)) {
       const TimePoint wait_time =
@@ -285,6 +289,16 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
     failed_fetch = status ? FailedWait() : FailedWait{start_time, service_.executor.get_time()};
     if (!status) co_return make_refusal(Refusal::kUnavailable, "a page could not be read", status.error().message);
   }
+  co_return check_lost_snapshot(read);
+}
+
+std::optional<ReadOutcome> ReadSession::check_lost_snapshot(PendingRead& read) const {
+  record_rare_branch("read lost its snapshot");
+  if (read.count_lost_snapshot() == 1 || is_in_snapshot()) return std::nullopt;
+  return make_refusal(Refusal::kUnavailable,
+                      fmt::format("the read was the oldest when the node's snapshots exceeded their memory budget of "
+                                  "{} MiB; read a smaller range",
+                                  service_.snapshots.get_limit_bytes() / kMiB));
 }
 
 void ReadSession::end_snapshot() {

@@ -130,7 +130,10 @@ class ReadSession {
   // These two return the outcome of a read that has failed.
   Task<std::optional<ReadOutcome>> wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time,
                                                      std::optional<OverdueResult> overdue = std::nullopt);
-  Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner, TimePoint start_time);
+  // It also ends if the read has lost its snapshot. The timeout for pages counts from `start_time`, which it updates.
+  Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner, TimePoint& start_time);
+  // Returns a refusal unless the read may start again.
+  std::optional<ReadOutcome> check_lost_snapshot(PendingRead& read) const;
   [[nodiscard]] TimePoint get_fetch_start_time(const PendingRead& read) const;
   void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
   Task<> release_snapshot_at_expiry(std::shared_ptr<Signal> expiry);

@@ -9,9 +9,9 @@ namespace fstore {
 // Up to kMaxBatchSize rows, named as in a request, that are looked up together.
 class RowBatch {
  public:
-  void add_row(std::string_view table, std::string_view key) {
+  void add_row(std::string_view table, std::string_view key, bool needs_value = true) {
     table_names_.push_back(table);
-    queries_.push_back({{}, HashedKey(key)});
+    queries_.push_back({{}, HashedKey(key), {}, needs_value});
   }
   [[nodiscard]] size_t get_row_count() const { return queries_.size(); }
   void clear() {

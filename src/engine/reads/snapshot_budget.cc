@@ -25,19 +25,19 @@ std::shared_ptr<Signal> SnapshotBudget::add_snapshot(const Snapshot& snapshot) {
   if (snapshot.memtables.size() > group.memtables.size()) {
     group.memtables.assign(snapshot.memtables.begin(), snapshot.memtables.end());
   }
-  if (is_new) expire_oldest_groups(snapshot);
+  if (is_new) expire_oldest_groups();
   return expiry;
 }
 
-void SnapshotBudget::expire_oldest_groups(const Snapshot& newest) {
+void SnapshotBudget::expire_oldest_groups() {
   boost::unordered_flat_set<const Memtable*> visited;
-  for (const auto& memtable : newest.memtables) visited.insert(memtable.get());
   size_t byte_count = 0;
-  for (auto entry = groups_.upper_bound(newest.checkpoint.id); entry != groups_.end();) {
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
     const std::shared_ptr<Signal> expiry = entry->second.expiry.lock();
+    const bool is_newest = entry == groups_.begin();
     for (const auto& weak_memtable : entry->second.memtables) {
       const std::shared_ptr<const Memtable> memtable = expiry ? weak_memtable.lock() : nullptr;
-      if (memtable && visited.insert(memtable.get()).second) byte_count += memtable->get_byte_count();
+      if (memtable && visited.insert(memtable.get()).second && !is_newest) byte_count += memtable->get_byte_count();
     }
     const bool is_expired = byte_count > get_limit_bytes();
     if (expiry && is_expired) expiry->notify_all();

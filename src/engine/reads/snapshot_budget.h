@@ -9,11 +9,11 @@
 
 namespace fstore {
 
-// Bounds the memtables that only the snapshots of clients keep alive. Thread-safe.
+// Bounds the memtables that only the snapshots of clients and their pending reads keep alive. Thread-safe.
 //
 // A snapshot keeps just the memtables that it began with, so only a new snapshot can add others. The budget is
-// therefore enforced when the first snapshot of a checkpoint begins, and is exceeded by at most that checkpoint's
-// overlay.
+// therefore enforced when the first snapshot of a checkpoint is added, and is exceeded by at most the overlay of the
+// newest such checkpoint.
 class SnapshotBudget {
  public:
   // `memory_limit_bytes` is that of the node. It must outlive this object, and be set before the first snapshot.
@@ -30,7 +30,7 @@ class SnapshotBudget {
     std::vector<std::weak_ptr<const Memtable>> memtables;
   };
 
-  void expire_oldest_groups(const Snapshot& newest) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void expire_oldest_groups() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t& memory_limit_bytes_;
   Mutex mutex_;

@@ -164,6 +164,12 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
     const Subtree& missing = descent.subtree;
     if (missing.level == 0 && descent.query == query_past_filter) continue;
     if (missing.is_large_leaf() && result.is_missing_page) continue;
+    // An encoded parent has no deadlines.
+    if (missing.is_large_leaf() && !descent.query->needs_value && descent.tree->root.level > 0) {
+      result.row = Row{descent.query->key.bytes, "", false, missing.min_deadline_ms};
+      result.leaf = nullptr;
+      continue;
+    }
     if (descent.is_past_filter) query_past_filter = descent.query;
     result.is_missing_page = true;
     ++result.missing_page_count;

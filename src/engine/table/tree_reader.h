@@ -32,6 +32,8 @@ struct TableQuery {
   TableTrees trees;
   HashedKey key;
   RowLookup result;
+  // If false, a row whose large leaf is not in memory is found in the parent, with an empty value and no `leaf`.
+  bool needs_value = true;
 };
 
 // Searches the runs and the base of each query's table. A lookup is a chain of dependent memory accesses, so all trees

@@ -52,14 +52,23 @@ class LogRead {
     if (!select_prefixes() || !admit_request()) co_return;
     for (Position cursor = request_.cursor;;) {
       const TimePoint wait_deadline = start_time_ + reads.limit_wait_timeout(request_.timeout);
-      const FeedBatch batch = co_await worker_.context.node.read_changes(
-          {cursor, prefixes_, request_.limit,
-           std::min(wait_deadline, get_current_time() + get_wait_step(session_.client))});
+      FeedBatch batch = co_await worker_.context.node.read_changes(
+          {cursor, prefixes_, max_record_count_,
+           std::min(wait_deadline, get_current_time() + get_wait_step(session_.client)), get_queue_tenant(),
+           worker_.tenants.get_settings(get_queue_tenant()).weight});
       const TimePoint now = get_current_time();
       if (batch.next_cursor != cursor || batch.is_at_end) progress_time_ = now;
       const bool is_final = is_final_batch(batch, now >= wait_deadline || is_node_stale(now), now);
-      if (is_final && !batch.refusal && !co_await encode_reply(batch)) {
-        co_return session_.reader.refuse_read(Refusal::kUnavailable, kMemoryTimeoutReason);
+      if (is_final && !batch.refusal) {
+        const size_t reply_bytes = kReplyHeaderBytes + batch.max_encoded_bytes;
+        if (!memory_.try_grow(reply_bytes, get_memory_owner())) {
+          cursor = batch.changes.empty() ? batch.next_cursor : batch.get_cursor_before_changes();
+          max_record_count_ = std::max<size_t>(batch.record_count, 1);
+          batch = {};
+          if (co_await wait_for_memory(reply_bytes)) continue;
+          co_return session_.reader.refuse_read(Refusal::kUnavailable, kMemoryTimeoutReason);
+        }
+        co_await encode_reply(batch);
       }
       if (session_.login.refresh_user()) {
         reply_ = {};
@@ -151,15 +160,23 @@ class LogRead {
     return now - progress_time_ >= worker_.context.options.page_fetch_timeout;
   }
 
-  // Returns false if the memory for the reply is not granted.
-  Task<bool> encode_reply(const FeedBatch& batch) {
-    const TenantId tenant = prefixes_.size() == 1 ? get_tenant(prefixes_.front()) : kNoTenant;
-    const MemoryOwner owner{session_.client, tenant};
+  // As for a read of several tables, it is the tenant of the first.
+  [[nodiscard]] TenantId get_queue_tenant() const { return get_tenant(prefixes_.front()); }
+  [[nodiscard]] MemoryOwner get_memory_owner() const { return {session_.client, get_queue_tenant()}; }
+
+  // Returns false once the request has waited for kMemoryTimeout in all.
+  Task<bool> wait_for_memory(size_t byte_count) {
+    const TimePoint wait_start_time = get_current_time();
+    const bool is_granted = co_await memory_.wait_to_grow(byte_count, get_memory_owner(), start_time_,
+                                                          wait_start_time + kMemoryTimeout - memory_wait_duration_);
+    progress_time_ = get_current_time();
+    memory_wait_duration_ += progress_time_ - wait_start_time;
+    co_return is_granted;
+  }
+
+  Task<> encode_reply(const FeedBatch& batch) {
+    const TenantId tenant = get_queue_tenant();
     size_t remaining_bytes = kReplyHeaderBytes + batch.max_encoded_bytes;
-    if (!memory_.try_grow(remaining_bytes, owner) &&
-        !co_await memory_.wait_to_grow(remaining_bytes, owner, start_time_, get_current_time() + kMemoryTimeout)) {
-      co_return false;
-    }
     const CpuFlow flow{get_bulk_flow_id(tenant), worker_.tenants.get_settings(tenant).weight};
     byte_counts_.assign(prefixes_.size(), 0);
     std::string& output = reply_.get_tail();
@@ -188,7 +205,6 @@ class LogRead {
       write_change(*change, writer);
       byte_counts_[change->prefix_index] += output.size() - offset;
     }
-    co_return true;
   }
 
   void append_reply(const FeedBatch& batch) {
@@ -217,6 +233,8 @@ class LogRead {
   const LogReadRequest request_;
   const TimePoint start_time_ = get_current_time();
   TimePoint progress_time_ = start_time_;
+  Duration memory_wait_duration_{};
+  size_t max_record_count_ = request_.limit;  // A repeated batch is no larger than its reservation.
   std::vector<std::string> prefixes_;
   std::vector<size_t> byte_counts_;  // Of the reply, by prefix.
   OutputBuffer reply_;

@@ -100,7 +100,7 @@ Task<Result<Segment>> LogCursor::read_slot() {
       std::max(read_ahead_.ordinary_segment_bytes, 2 * read_ahead_.max_bytes / read_ahead_count_);
   while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size(), max_byte_count));
   Result<StoredObject> object = co_await reads_.front();
-  if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_read(0);
+  if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await read_whole_object();
   Backoff backoff;
   const TimePoint deadline = get_current_time() + retry_limit_.timeout;
   const TimePoint corruption_deadline = std::min(deadline, get_current_time() + retry_limit_.corruption_timeout);
@@ -120,10 +120,20 @@ Task<Result<Segment>> LogCursor::read_slot() {
     }
     co_await backoff.sleep();
     // After an outage, the reads ahead have failed too.
-    reads_.assign(1, start_read(0));
+    reads_.assign(1, tasks_.spawn(read_whole_object()));
     read_ahead_count_ = kMinReadAheadCount;
     object = co_await reads_.front();
   }
+}
+
+Task<Result<StoredObject>> LogCursor::read_whole_object() {
+  if (read_ahead_.wait_for_large_read) {
+    Result<StoredObject> object =
+        co_await read_log_object(store_, root_, slot_, read_ahead_.priority, read_ahead_.large_segment_bytes);
+    if (!has_error_code(object, ErrorCode::kInvalidArgument)) co_return object;
+    co_await read_ahead_.wait_for_large_read();
+  }
+  co_return co_await read_log_object(store_, root_, slot_, read_ahead_.priority, SIZE_MAX);
 }
 
 Future<Result<StoredObject>> LogCursor::start_read(uint64_t offset, size_t max_byte_count) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "runtime/base/task_group.h"
@@ -24,6 +25,9 @@ struct ReadAheadOptions {
   // bounds the memory. Only a large record exceeds the default.
   size_t ordinary_segment_bytes = kMiB + kMiB / 4;
   Priority priority = Priority::kRead;
+  // If it is set, it is awaited before the read of a segment above `large_segment_bytes`.
+  std::function<Task<>()> wait_for_large_read;
+  size_t large_segment_bytes = 0;
 };
 
 // Reads the stored log in order. It follows seals, and a LogListing decides where the log ends.
@@ -34,7 +38,7 @@ class LogCursor {
       : store_(store), root_(root), slot_(slot), retry_limit_(retry_limit) {}
 
   [[nodiscard]] LogSlot get_slot() const { return slot_; }
-  void set_read_ahead(ReadAheadOptions options) { read_ahead_ = options; }
+  void set_read_ahead(ReadAheadOptions options) { read_ahead_ = std::move(options); }
 
   // Returns the next committed segment, which must follow `position`, or nullopt at the end of the log. Fails with
   // kNotFound if the segment may have been collected, and with kCorrupt if the store has lost it.
@@ -49,7 +53,9 @@ class LogCursor {
   [[nodiscard]] bool is_at_listed_end() const;
   [[nodiscard]] bool is_interrupted() const;
   Task<Result<Segment>> read_slot();
-  Future<Result<StoredObject>> start_read(uint64_t offset, size_t max_byte_count = SIZE_MAX);
+  // Reads the current slot, whatever its size.
+  Task<Result<StoredObject>> read_whole_object();
+  Future<Result<StoredObject>> start_read(uint64_t offset, size_t max_byte_count);
   void discard_reads();
   Task<Status> list_log(TimePoint deadline);
   void advance(const Segment& segment);
