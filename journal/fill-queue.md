@@ -48,7 +48,7 @@ Two first versions were wrong:
 `restart --empty-disk` beside a filled follower, at 15,000 reads/s, failed no read with either version. The p99 of seconds 2 and 3 was 52 and 6 ms before, and 2.2 and 1.6 now. It rose to 19 ms in the last six seconds of the new version's run,
 when the generator's own delay did too. That is one run each. The restart of a lone follower was not changed, and the catch-up after a long overload of the CPUs was not measured.
 
-## Four followers on one device: not fixed
+## Four followers on one device
 
 `ssd --followers 4 --log-nodes 3 --data-mib 1536 --value-format random`, with 45,000 scattered writes/s of 50 to 200 bytes and 10,000 reads/s for each follower, fails reads where 0.4.0 does not. The flight recorder blames fills,
 but it does so whenever a device is slow while a node writes over 1.3 KiB for each read. The kernel's counters of the device, in each version's last quiet seconds:
@@ -71,3 +71,21 @@ That the log nodes are the cause is inferred from these counts. Two runs on an i
 synced writes was spoiled by other load. Whether evenly spread packs make each flush slower was not examined either.
 
 **That was not the whole cause.** With the log nodes on a tmpfs, [both builds still failed reads](time-at-the-peak.md), and this one more often.
+
+### The device is full in every version
+
+On an idle machine with 32 AMD EPYC vCPUs, b3c4af91 (0.4.0) and three configurations of e0b71578 alternated three times, for 20 s each, with one tenant. The log nodes were on a tmpfs.
+
+| | 0.4.0 | With log nodes | Without | With them and `--no-peer-hedging` |
+| --- | --- | --- | --- | --- |
+| Failed reads, thousands of 800 | 0, 0, 8 | 52, 0, 28 | 2, 34, 0 | 26, 0, 0 |
+| p99, ms | 3.2, 510, failed | Failed, 5.9, failed | 340, failed, 2.8 | Failed, 1.9, 13 |
+| Device reads per read | 1.21 | 1.30 to 1.31 | 1.29 to 1.31 | 1.27 to 1.30 |
+| The device's median MiB/s read; written | 416 to 451; 76 to 85 | 381 to 409; 78 to 83 | 398 to 408; 77 to 84 | 396 to 410; 78 to 87 |
+| Steal, % | 0.3, 1.7, 0.1 | 2.8, 2.2, 0.1 | 2.0, 0.4, 0.4 | 5.0, 0.3, 1.3 |
+
+In every run the tables gain runs, so the device's reads rise from 43,000 a second to about 60,000 (55,000 with 0.4.0), and its writes from 60 to 120 MiB/s. In the runs that failed, it stopped following at 45,000 to 55,000 reads a second,
+beside 100 MiB/s of writes or more. So the case lies at this device's limit, which varies from run to run, and **0.4.0 exceeds it too.** Neither the log nodes nor the hedges decide the result.
+
+**What remains of the regression is 8% more device reads than in 0.4.0,** for 7% fewer bytes. d15ec166 had 1.22 per read in another series, so they came with the later changes. My guess is the merges that [checkpoints now defer](slow-checkpoints.md#what-it-costs),
+which leave more small runs to probe. That was not tested.
