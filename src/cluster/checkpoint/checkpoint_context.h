@@ -36,6 +36,8 @@ struct CheckpointOptions {
   size_t min_retained_manifest_count = 32;
   // Writes to a table wait while its overdue runs exceed its share of this.
   size_t backlog_limit_bytes = 256 * kMiB;
+  // After a takeover or a store outage, a table's backlog may exceed that share by this, plus half of its base.
+  size_t tolerated_backlog_bytes = 512 * kMiB;
   // Bounds the memory of the compactions' steps, from their first read to the checkpoint that installs them.
   size_t merge_budget_pack_count = 8;
   // Overdue merges do not wait for get_eager_merge_bytes(). Under heavy scattered writes, scans then read fewer runs.

@@ -29,6 +29,9 @@ constexpr Duration kAdoptionTimeout = 25s;
 constexpr int kVerificationPauseFactor = 100;
 constexpr Duration kMinVerificationPause = 25s;
 constexpr Duration kMaxVerificationPause = 5min;
+// The store has an outage if it completes no upload of a checkpoint, or none of the log, for this long.
+constexpr Duration kMinOutageDuration = 1500ms;
+constexpr Duration kOutagePollInterval = 50ms;
 
 }  // namespace
 
@@ -39,8 +42,9 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
       root_(std::move(root)),
       packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes, first_page_id),
       reader_(context.fetcher, context.store),
-      backlog_(context, options_, reader_, packs_),
-      feedback_(std::move(feedback)) {}
+      backlog_(context, options_, reader_, packs_, feedback->tenant_sizes.get_tenant_rule()),
+      feedback_(std::move(feedback)),
+      catch_up_(options.interval, get_current_time()) {}
 
 void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
   purge_.add_request(std::move(request), std::move(reply));
@@ -98,7 +102,8 @@ Task<> Checkpointer::load_catalog() {
 }
 
 void Checkpointer::update_tables(const Manifest& manifest) {
-  feedback_->tenant_sizes.apply_manifest(manifest, tables_);
+  feedback_->tenant_sizes.apply_manifest(manifest, tables_,
+                                         [&](TableId table) { return backlog_.get_copied_bytes(table); });
   tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
 }
 
@@ -113,8 +118,34 @@ void Checkpointer::update_backlog(const Manifest& manifest) {
     forced.tables.push_back(std::move(*entry));
   }
   if (!forced.tables.empty()) backlog_.apply_manifest(forced);
-  feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes,
-                                     get_current_time());
+  grant_credits();
+}
+
+void Checkpointer::grant_credits() {
+  if (catch_up_.is_catching_up()) backlog_.tolerate_backlog();
+  grant_time_ = get_current_time();
+  feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes, grant_time_);
+}
+
+// Runs during a checkpoint. No merge is installed in an outage, or before the long checkpoints after it have ended, so
+// waiting for one would only stop the writes. The overlay limit still bounds them.
+Task<> Checkpointer::renew_credits_during_outage() {
+  Position stored_position = 0;
+  for (TimePoint log_progress_time = get_current_time();; co_await sleep_for(kOutagePollInterval)) {
+    const TimePoint now = get_current_time();
+    const Position previous_position = std::exchange(stored_position, context_.engine.get_stored_position());
+    if (stored_position != previous_position || stored_position >= context_.engine.get_snapshot()->point.position)
+      log_progress_time = now;
+    const std::optional<UploadStall> stall = context_.errors.find_upload_stall();
+    if (std::max(now - log_progress_time, stall ? stall->duration : Duration()) >= kMinOutageDuration) {
+      catch_up_.note_outage();
+      backlog_.note_outage();
+    }
+    if (catch_up_.is_catching_up() && now - grant_time_ >= std::min(options_.interval, kMaxMergeStepDelay)) {
+      record_rare_branch("credits renewed without a checkpoint");
+      grant_credits();
+    }
+  }
 }
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
@@ -252,6 +283,8 @@ Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs, Fe
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector,
                                               HistoryKeeper& history) {
   const TimePoint start_time = get_current_time();
+  TaskGroup renewal;
+  renewal.spawn(renew_credits_during_outage());
   options_.layout.format = context_.roots.get_newest_root()->stored_format;
   packs_.set_page_format(options_.compresses_pages ? options_.layout.format : StoredFormat::k1);
   SparsePacks sparse_packs;
@@ -367,6 +400,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(CheckpointBuilder
 void Checkpointer::update_background_work(const CheckpointBuilder::Output& output) {
   update_tables(output.manifest);
   update_backlog(output.manifest);
+  if (had_log_) catch_up_.note_checkpoint(get_current_time());
   recount_.note_checkpoint(catalog_, tables_, output.has_release_failed);
 }
 
@@ -395,6 +429,7 @@ void Checkpointer::abandon_checkpoint(CheckpointBuilder& builder, PackId first_p
   pack_selector_ = std::make_unique<PackSelector>(catalog_, options_.pack_bytes);
   backlog_.clear_tables();
   recount_.cancel_recount();
+  catch_up_.note_outage();  // The merges have lost their progress.
   purge_.restart_merges();
   Manifest overdue;
   for (TableId first_table = 0;;) {

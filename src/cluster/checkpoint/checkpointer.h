@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/checkpoint/catalog_tables.h"
+#include "cluster/checkpoint/catch_up_tracker.h"
 #include "cluster/checkpoint/checkpoint_builder.h"
 #include "cluster/checkpoint/checkpoint_feedback.h"
 #include "cluster/checkpoint/full_store_collector.h"
@@ -41,6 +42,8 @@ class Checkpointer {
   Task<> load_catalog();
   void update_tables(const Manifest& manifest);
   void update_backlog(const Manifest& manifest);
+  void grant_credits();
+  Task<> renew_credits_during_outage();
   Task<Memtables> wait_for_work(GarbageCollector& collector);
   void supersede_unadopted_manifests();
   Task<> verify_stored_catalog();
@@ -74,6 +77,8 @@ class Checkpointer {
   PackRecount recount_{context_, options_, reader_};
   PurgeWork purge_{root_.root, catalog_, tables_, backlog_};
   std::shared_ptr<CheckpointFeedback> feedback_;
+  CatchUpTracker catch_up_;
+  TimePoint grant_time_ = kDistantPast;  // Of the credits.
   PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
   size_t written_pack_count_ = 0;                          // By the last checkpoint.

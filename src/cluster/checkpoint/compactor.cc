@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/fair_share.h"
 #include "engine/table/merge_policy.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
@@ -71,7 +72,7 @@ Compactor::TableState Compactor::get_table_state(TableId table) const {
     const RunRange runs = compaction.source_runs;
     state.reserved_run_count = std::max(state.reserved_run_count, runs.end);
     state.free_oldest_run_count = std::min(state.free_oldest_run_count, std::max(runs.begin, 1U) - 1);
-    if (runs.begin == 0) state.merged_bytes = compaction.progress.byte_count;
+    state.copied_bytes += compaction.progress.byte_count;
     state.is_unreadable = state.is_unreadable || compaction.retry_step_bytes;
   }
   return state;
@@ -90,15 +91,21 @@ Compactor::PendingBytes Compactor::estimate_pending_bytes() const {
   for (const auto& [table, compactions] : tables_) {
     for (const Compaction& compaction : compactions) {
       if (compaction.retry_step_bytes) continue;
-      const PendingBytes pending = estimate_pending_bytes(compaction);
-      total = {total.next_steps + pending.next_steps, total.all_steps + pending.all_steps};
+      const uint64_t byte_count = estimate_remaining_bytes(compaction);
+      total.all_steps += byte_count;
+      if (compaction.trees.target_kind == TreeKind::kBase)
+        total.next_base_steps[compaction.tenant] += estimate_next_step_bytes(byte_count);
     }
   }
   return total;
 }
 
+uint64_t Compactor::estimate_next_step_bytes(uint64_t remaining_bytes) const {
+  return std::min(remaining_bytes, options_.get_merge_budget_bytes() / kMinStepDivisor);
+}
+
 // Each row may touch a leaf of its own.
-Compactor::PendingBytes Compactor::estimate_pending_bytes(const Compaction& compaction) const {
+uint64_t Compactor::estimate_remaining_bytes(const Compaction& compaction) const {
   const MergeTrees& trees = compaction.trees;
   uint64_t row_count = 0;
   for (const Tree& source : trees.sources) row_count += source.row_count;
@@ -107,17 +114,17 @@ Compactor::PendingBytes Compactor::estimate_pending_bytes(const Compaction& comp
   const double merged_share = static_cast<double>(compaction.progress.byte_count) / static_cast<double>(source_bytes);
   const auto remaining_bytes =
       static_cast<uint64_t>(static_cast<double>(total_bytes) * std::max(1 - merged_share, 0.0));
-  const uint64_t byte_count = std::max(remaining_bytes, kMinTableWorkBytes);
-  return {std::min(byte_count, options_.get_merge_budget_bytes() / kMinStepDivisor), byte_count};
+  return std::max(remaining_bytes, kMinTableWorkBytes);
 }
 
-Compactor::PendingBytes Compactor::add_compaction(TableId table, const TableDescriptor& descriptor,
-                                                  RunRange source_runs) {
+uint64_t Compactor::add_compaction(TenantId tenant, TableId table, const TableDescriptor& descriptor,
+                                   RunRange source_runs) {
   Compaction& compaction = tables_[table].emplace_back();
+  compaction.tenant = tenant;
   compaction.source_runs = source_runs;
   compaction.trees = MergeTrees::select_trees(descriptor, source_runs);
   enqueue_step(table, compaction);
-  return estimate_pending_bytes(compaction);
+  return estimate_remaining_bytes(compaction);
 }
 
 void Compactor::update_table(TableId table, const TableDescriptor& descriptor) {
@@ -156,6 +163,31 @@ void Compactor::resume_compactions() {
       if (compaction.state == State::kIdle) enqueue_step(table, compaction);
     }
   }
+}
+
+// A staged step releases its bytes before its compaction is queued again. So the queue alone would not keep other
+// tenants from taking them.
+void Compactor::divide_budget() {
+  const size_t budget_bytes = options_.get_merge_budget_bytes();
+  for (auto& [tenant, state] : tenants_) state.table_count = 0;
+  std::map<TenantId, uint64_t> tenant_demands;
+  for (const auto& [table, compactions] : tables_) {
+    ++tenants_[compactions.front().tenant].table_count;
+    const auto allowance = allowances_.find(table);
+    for (const Compaction& compaction : compactions) {
+      const bool is_paced = allowance != allowances_.end() && compaction.trees.target_kind == TreeKind::kBase;
+      tenant_demands[compaction.tenant] +=
+          std::min({estimate_remaining_bytes(compaction), budget_bytes / (1 + kSpareStepCount),
+                    compaction.retry_step_bytes.value_or(SIZE_MAX), is_paced ? allowance->second : SIZE_MAX});
+    }
+  }
+  std::erase_if(tenants_,
+                [](const auto& entry) { return entry.second.table_count + entry.second.reserved_bytes == 0; });
+  std::vector<uint64_t> demands;
+  demands.reserve(tenant_demands.size());
+  for (const auto& [tenant, byte_count] : tenant_demands) demands.push_back(byte_count);
+  tenant_budget_bytes_ = std::max(compute_fair_share(std::move(demands), budget_bytes), budget_bytes / kMinStepDivisor);
+  queue_changed_.notify_all();
 }
 
 void Compactor::note_moves(TableId table, const PageMoves& moves) {
@@ -204,54 +236,68 @@ std::optional<RunRange> Compactor::install_step(TableId table, TableDescriptor& 
 
 void Compactor::enqueue_step(TableId table, Compaction& compaction) {
   compaction.state = State::kQueued;
-  (compaction.trees.target_kind == TreeKind::kRun ? run_queue_ : base_queue_).push_back(table);
+  queue_.add_step({compaction.tenant, table, compaction.trees.target_kind});
   queue_changed_.notify_all();
 }
 
 void Compactor::set_reserved_bytes(Compaction& compaction, size_t byte_count) {
-  reserved_bytes_ = reserved_bytes_ - std::exchange(compaction.reserved_bytes, byte_count) + byte_count;
+  const size_t old_byte_count = std::exchange(compaction.reserved_bytes, byte_count);
+  reserved_bytes_ = reserved_bytes_ - old_byte_count + byte_count;
+  size_t& tenant_bytes = tenants_[compaction.tenant].reserved_bytes;
+  tenant_bytes = tenant_bytes - old_byte_count + byte_count;
   queue_changed_.notify_all();
 }
 
 Task<> Compactor::start_steps() {
+  const size_t budget_bytes = options_.get_merge_budget_bytes();
+  const size_t min_free_bytes = budget_bytes / kMinStepDivisor / 2;
   for (;; co_await queue_changed_.wait()) {
-    while (!run_queue_.empty() || !base_queue_.empty()) {
+    while (!queue_.is_empty()) {
       co_await reader_.wait_for_capacity();  // Each finished request wakes all that wait for it.
-      const TreeKind kind = run_queue_.empty() ? TreeKind::kBase : TreeKind::kRun;
-      std::deque<TableId>& queue = kind == TreeKind::kRun ? run_queue_ : base_queue_;
-      const size_t budget_bytes = options_.get_merge_budget_bytes();
       const size_t free_bytes = std::max(budget_bytes, reserved_bytes_) - reserved_bytes_;
-      if (free_bytes < budget_bytes / kMinStepDivisor / 2) break;
-      const auto entry = tables_.find(queue.front());
-      queue.pop_front();
-      if (entry == tables_.end()) continue;
-      const auto compaction = std::ranges::find_if(entry->second, [&](const Compaction& candidate) {
-        return candidate.state == State::kQueued && candidate.trees.target_kind == kind;
-      });
-      if (compaction == entry->second.end()) continue;
-      const size_t step_bytes = budget_bytes / std::min(tables_.size() + kSpareStepCount, kMinStepDivisor);
-      size_t max_bytes = std::min({step_bytes, free_bytes, compaction->retry_step_bytes.value_or(SIZE_MAX)});
-      if (const auto allowance = allowances_.find(entry->first);
-          allowance != allowances_.end() && kind == TreeKind::kBase) {
-        if (allowance->second < kMinTableWorkBytes) {
-          compaction->state = State::kIdle;
-          continue;
-        }
-        max_bytes = std::min<uint64_t>(max_bytes, allowance->second);
-        allowance->second -= max_bytes;
-      }
-      compaction->task.spawn(run_step(entry->first, *compaction, max_bytes));
+      if (free_bytes < min_free_bytes) break;
+      const std::optional<StepQueue::Entry> entry = queue_.take_step(
+          [&](TenantId tenant) { return tenants_[tenant].reserved_bytes + min_free_bytes <= tenant_budget_bytes_; });
+      if (!entry) break;
+      start_step(*entry, free_bytes);
     }
   }
+}
+
+void Compactor::start_step(const StepQueue::Entry& entry, size_t free_bytes) {
+  const auto compactions = tables_.find(entry.table);
+  if (compactions == tables_.end()) return;
+  const auto compaction = std::ranges::find_if(compactions->second, [&](const Compaction& candidate) {
+    return candidate.state == State::kQueued && candidate.trees.target_kind == entry.target_kind &&
+           candidate.tenant == entry.tenant;
+  });
+  if (compaction == compactions->second.end()) return;
+  const TenantState tenant = tenants_[entry.tenant];
+  const size_t step_bytes =
+      std::max(options_.get_merge_budget_bytes() / std::min(tables_.size() + kSpareStepCount, kMinStepDivisor),
+               tenant_budget_bytes_ / (std::max<size_t>(tenant.table_count, 1) + kSpareStepCount));
+  size_t max_bytes = std::min({step_bytes, free_bytes, tenant_budget_bytes_ - tenant.reserved_bytes,
+                               compaction->retry_step_bytes.value_or(SIZE_MAX)});
+  if (const auto allowance = allowances_.find(entry.table);
+      allowance != allowances_.end() && entry.target_kind == TreeKind::kBase) {
+    if (allowance->second < kMinTableWorkBytes) {
+      compaction->state = State::kIdle;
+      return;
+    }
+    max_bytes = std::min<uint64_t>(max_bytes, allowance->second);
+    allowance->second -= max_bytes;
+  }
+  set_reserved_bytes(*compaction,
+                     std::max(kMinTableWorkBytes, std::min(max_bytes, estimate_remaining_bytes(*compaction))));
+  queue_.charge_step(entry, compaction->reserved_bytes);
+  compaction->task.spawn(run_step(entry.table, *compaction, max_bytes));
 }
 
 Task<> Compactor::run_step(TableId table, Compaction& compaction, size_t max_bytes) {
   compaction.state = State::kLoading;
   auto step = std::make_shared<Step>(context_.fetcher, compaction.progress, max_bytes, options_.layout,
                                      packs_.create_staged_pages());
-  set_reserved_bytes(compaction,
-                     std::max(kMinTableWorkBytes, std::min(max_bytes, estimate_pending_bytes(compaction).all_steps)));
-  const TimePoint deadline = get_current_time() + kInputReadTimeout;
+  const TimePoint start_time = get_current_time();
   for (Backoff backoff; !co_await try_build_step(compaction, step);) {
     const bool caches_inputs = should_cache_pages(step->cache, step->loader.get_missing_bytes());
     const Status status =
@@ -260,7 +306,8 @@ Task<> Compactor::run_step(TableId table, Compaction& compaction, size_t max_byt
     if (status || (has_error_code(status, ErrorCode::kNotFound) && step->old_trees != compaction.trees)) continue;
     context_.errors.report_error("reading the inputs of a merge", status.error());
     const bool is_transient = is_transient_read_error(status.error());
-    if (is_transient && !compaction.retry_step_bytes && get_current_time() < deadline) {
+    if (is_transient && !compaction.retry_step_bytes &&
+        get_current_time() < std::max(start_time, outage_time_) + kInputReadTimeout) {
       co_await backoff.sleep();
       continue;
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -8,6 +7,7 @@
 #include "cluster/checkpoint/background_reader.h"
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/pack_writer.h"
+#include "cluster/checkpoint/step_queue.h"
 #include "cluster/checkpoint/worker_pool.h"
 #include "engine/table/merge_step.h"
 
@@ -15,7 +15,7 @@ namespace fstore {
 
 // Runs compactions beside the checkpoints. A compaction merges consecutive runs into the next older tree, in steps.
 // A step loads its inputs and builds its pages on a worker, within a memory budget. A checkpoint installs the steps
-// that are staged by then, and waits for none. See journal/compaction.md.
+// that are staged by then, and waits for none. The tenants have fair shares of that budget. See journal/compaction.md.
 //
 // A table may have several compactions, on different trees. Apart from their steps, only relocation changes those
 // trees.
@@ -31,12 +31,12 @@ class Compactor {
     // The runs from the oldest up to the newest one that a compaction uses, and those below the oldest such run.
     uint32_t reserved_run_count = 0;
     uint32_t free_oldest_run_count = UINT32_MAX;
-    uint64_t merged_bytes = 0;  // Of the runs' rows that are in the base already.
+    uint64_t copied_bytes = 0;  // The part of the runs whose rows are in an older tree already.
     bool is_unreadable = false;
   };
   // Estimates of what the compactions have yet to read, apart from those with unreadable inputs.
   struct PendingBytes {
-    uint64_t next_steps = 0;
+    std::map<TenantId, uint64_t> next_base_steps;  // Of the merges into bases.
     uint64_t all_steps = 0;
   };
 
@@ -44,12 +44,13 @@ class Compactor {
   [[nodiscard]] TableState get_table_state(TableId table) const;
   [[nodiscard]] std::vector<TableId> list_staged_tables() const;
   [[nodiscard]] PendingBytes estimate_pending_bytes() const;
+  [[nodiscard]] uint64_t estimate_next_step_bytes(uint64_t remaining_bytes) const;
   // Of all steps so far.
   [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_; }
 
-  // These are called between checkpoints, with descriptors whose pages are durable. The first returns the compaction's
-  // estimates. No other compaction uses its trees.
-  PendingBytes add_compaction(TableId table, const TableDescriptor& descriptor, RunRange source_runs);
+  // These are called between checkpoints, with descriptors whose pages are durable. The first returns an estimate of
+  // what the compaction reads. No other compaction uses its trees.
+  uint64_t add_compaction(TenantId tenant, TableId table, const TableDescriptor& descriptor, RunRange source_runs);
   void update_table(TableId table, const TableDescriptor& descriptor);
   void remove_table(TableId table);
   void clear_tables();
@@ -59,6 +60,11 @@ class Compactor {
   void remove_allowance(TableId table) { allowances_.erase(table); }
   // Follows the updates of a checkpoint.
   void resume_compactions();
+  // Follows that, and the new compactions.
+  void divide_budget();
+
+  // The reads that fail now do not show that their pages are damaged.
+  void note_outage() { outage_time_ = get_current_time(); }
 
   // For a checkpoint that has relocated pages of `table`. A step that is being built still refers to the old pages.
   void note_moves(TableId table, const PageMoves& moves);
@@ -70,6 +76,7 @@ class Compactor {
   struct Step;
   enum class State : uint8_t { kIdle, kQueued, kLoading, kBuilding, kStaged, kUnreadable };
   struct Compaction {
+    TenantId tenant = kNoTenant;
     RunRange source_runs;
     MergeTrees trees;
     PageMoves moves;  // At least those since `trees`, or since the trees of the step that is being built or staged.
@@ -83,10 +90,16 @@ class Compactor {
     TaskGroup task;
   };
 
-  [[nodiscard]] PendingBytes estimate_pending_bytes(const Compaction& compaction) const;
+  struct TenantState {
+    size_t reserved_bytes = 0;
+    size_t table_count = 0;  // At the last divide_budget().
+  };
+
+  [[nodiscard]] uint64_t estimate_remaining_bytes(const Compaction& compaction) const;
   void enqueue_step(TableId table, Compaction& compaction);
   void set_reserved_bytes(Compaction& compaction, size_t byte_count);
   Task<> start_steps();
+  void start_step(const StepQueue::Entry& entry, size_t free_bytes);
   Task<> run_step(TableId table, Compaction& compaction, size_t max_bytes);
   Task<bool> try_build_step(Compaction& compaction, std::shared_ptr<Step> step);
 
@@ -96,10 +109,10 @@ class Compactor {
   const PackWriter& packs_;
   WorkerPool workers_;
   Signal queue_changed_;  // Or the reserved bytes.
-  // Merges of runs go first: they are short, and bound the runs that reads visit. Both may name tables that have no
-  // queued step any more.
-  std::deque<TableId> run_queue_;
-  std::deque<TableId> base_queue_;
+  StepQueue queue_;       // It may name tables that have no queued step any more.
+  std::map<TenantId, TenantState> tenants_;
+  size_t tenant_budget_bytes_ = 0;  // The most that one tenant reserves.
+  TimePoint outage_time_ = kDistantPast;
   std::map<TableId, uint64_t> allowances_;
   size_t reserved_bytes_ = 0;
   uint64_t input_bytes_ = 0;

@@ -18,23 +18,37 @@ bool WriteCredits::Credit::has_released_bytes(int64_t step_count) const {
 }
 
 // A client takes at most as much of the reserve as it leaves.
-bool WriteCredits::Credit::covers_demand(const Demand& demand, int64_t step_count) const {
-  if (has_released_bytes(step_count)) return true;
-  const auto entry = used_reserve_bytes.find(demand.client);
-  const int64_t client_bytes = entry != used_reserve_bytes.end() ? entry->second : 0;
-  return client_bytes + demand.byte_count <= reserve_bytes - demand.byte_count;
+bool WriteCredits::Reserve::covers_demand(const Demand& demand) const {
+  const auto entry = used_bytes.find(demand.client);
+  const int64_t client_bytes = entry != used_bytes.end() ? entry->second : 0;
+  return client_bytes + demand.byte_count <= free_bytes - demand.byte_count;
+}
+
+bool WriteCredits::Reserve::try_consume_bytes(const Demand& demand) {
+  if (!covers_demand(demand)) return false;
+  free_bytes -= demand.byte_count;
+  used_bytes[demand.client] += demand.byte_count;
+  return true;
 }
 
 int64_t WriteCredits::count_released_steps(TimePoint now) const {
   return std::clamp<int64_t>((now - grant_time_) / step_duration_ + 1, 1, kReleaseStepCount);
 }
 
-void WriteCredits::replace_credits(const ByteCounts& byte_counts, size_t reserve_bytes, TimePoint now) {
+void WriteCredits::replace_credits(const Grants& grants, size_t reserve_bytes, TimePoint now) {
   std::map<TableId, Credit> credits;
-  for (const auto& [table, byte_count] : byte_counts) {
-    credits.emplace(table, Credit{byte_count, static_cast<int64_t>(reserve_bytes / byte_counts.size())});
+  std::map<TenantId, Reserve> tenant_reserves;
+  for (const auto& [table, grant] : grants) {
+    credits.emplace(table, Credit{grant.tenant, grant.byte_count});
+    tenant_reserves.try_emplace(grant.tenant);
+  }
+  if (const size_t tenant_count = tenant_reserves.size(); tenant_count > 1) {
+    for (auto& [tenant, reserve] : tenant_reserves)
+      reserve.free_bytes = static_cast<int64_t>(reserve_bytes / tenant_count);
   }
   const MutexLock lock(mutex_);
+  shared_reserve_ = {static_cast<int64_t>(reserve_bytes)};
+  tenant_reserves_.swap(tenant_reserves);
   for (const auto& [table, old] : credits_) {
     const auto entry = credits.find(table);
     if (entry == credits.end()) continue;
@@ -53,23 +67,24 @@ std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecor
                                                                   TimePoint now) {
   if (is_empty_) return std::nullopt;
   const MutexLock lock(mutex_);
-  ByteCounts byte_counts;
+  std::map<TableId, int64_t> byte_counts;
   for (const Operation& operation : record) {
     if (!operation.changes_row() || !credits_.contains(operation.table)) continue;
     byte_counts[operation.table] += static_cast<int64_t>(get_stored_size(operation.get_row()));
   }
   const int64_t step_count = count_released_steps(now);
+  std::optional<Demand> demand;
   for (const auto& [table, byte_count] : byte_counts) {
-    const Demand demand{table, client, byte_count};
-    if (!credits_.at(table).covers_demand(demand, step_count)) return demand;
+    if (credits_.at(table).has_released_bytes(step_count)) continue;
+    if (!demand) demand = {table, client, 0};
+    demand->byte_count += byte_count;
+  }
+  if (demand && !shared_reserve_.try_consume_bytes(*demand) &&
+      !tenant_reserves_.at(credits_.at(demand->table).tenant).try_consume_bytes(*demand)) {
+    return demand;
   }
   for (const auto& [table, byte_count] : byte_counts) {
-    if (Credit& credit = credits_.at(table); credit.has_released_bytes(step_count)) {
-      credit.used_bytes += byte_count;
-    } else {
-      credit.reserve_bytes -= byte_count;
-      credit.used_reserve_bytes[client] += byte_count;
-    }
+    if (Credit& credit = credits_.at(table); credit.has_released_bytes(step_count)) credit.used_bytes += byte_count;
   }
   return std::nullopt;
 }
@@ -77,7 +92,8 @@ std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecor
 bool WriteCredits::has_credit(const Demand& demand, TimePoint now) const {
   const MutexLock lock(mutex_);
   const auto entry = credits_.find(demand.table);
-  return entry == credits_.end() || entry->second.covers_demand(demand, count_released_steps(now));
+  return entry == credits_.end() || entry->second.has_released_bytes(count_released_steps(now)) ||
+         shared_reserve_.covers_demand(demand) || tenant_reserves_.at(entry->second.tenant).covers_demand(demand);
 }
 
 TimePoint WriteCredits::get_next_release_time(TimePoint now) const {

@@ -24,6 +24,8 @@ PrimaryOptions NodeOptions::get_primary_options() const {
   checkpoint.merge_budget_pack_count = std::max(
       checkpoint.merge_budget_pack_count, std::min(checkpoint.max_rewritten_pack_count, kMaxMergeBudgetPackCount));
   checkpoint.backlog_limit_bytes = std::min(checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
+  // A full overlay, and what arrives while checkpoints store it.
+  checkpoint.tolerated_backlog_bytes = 2 * options.overlay_limit_bytes;
   return options;
 }
 

@@ -26,6 +26,10 @@ constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
+// Refusals do not prolong an overload: clients that the merges pace always have a write that would wait briefly.
+constexpr Duration kMinOverloadDuration = 3s;
+// The checkpointer also renews credits without a checkpoint.
+constexpr Duration kCreditPollInterval = 100ms;
 constexpr ClientId kExpirerClient = UINT64_MAX - 1;
 constexpr size_t kMaxExpirerBytes = 2 * kMiB;
 constexpr size_t kExpiryOverheadBytes = 128;
@@ -248,9 +252,10 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
     overlay.reset();
     *turn = {};
     while (!feedback_.credits.has_credit(*unmet_demand, get_current_time())) {
-      FSTORE_CO_RETURN_IF_ERROR(
-          co_await wait_for_checkpoint(client, "writes to this table arrive faster than they can be merged",
-                                       feedback_.credits.get_next_release_time(get_current_time())));
+      const TimePoint now = get_current_time();
+      FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_checkpoint(
+          client, "writes to this table arrive faster than they can be merged",
+          std::min(feedback_.credits.get_next_release_time(now), now + kCreditPollInterval)));
     }
   }
 }
@@ -345,12 +350,9 @@ Task<Status> Sequencer::reserve_copied_bytes(Write& write, size_t byte_count) co
 // It also resumes at `wakeup_time`, and may resume earlier.
 Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view reason, TimePoint wakeup_time) {
   const RequestContext& request = client.writes.front().request;
-  const TimePoint now = get_current_time();
-  if (const auto entry = overloading_tenants_.find(request.tenant); entry != overloading_tenants_.end()) {
-    entry->second = now + write_timeout_;
-    client.is_overloading = true;
-  }
-  if (client.is_overloading || now >= request.deadline) co_return make_refusal(reason);
+  if (overloading_tenants_.contains(request.tenant)) client.overloading_tenant = request.tenant;
+  const bool is_overloading = client.overloading_tenant && overloading_tenants_.contains(*client.overloading_tenant);
+  if (is_overloading || get_current_time() >= request.deadline) co_return make_refusal(reason);
   client.is_waiting_for_checkpoint = true;
   co_await checkpoint_waiters_.wait(std::min(request.deadline, wakeup_time));
   client.is_waiting_for_checkpoint = false;
@@ -555,12 +557,15 @@ void Sequencer::find_overloading_tenants() {
     backlog.first_deadline = std::min(backlog.first_deadline, request.deadline);
   }
   const TimePoint now = get_current_time();
-  std::erase_if(overloading_tenants_, [&](const auto& entry) { return entry.second <= now; });
+  const uint64_t checkpoint_id = replica_.engine.get_snapshot()->checkpoint.id;
+  std::erase_if(overloading_tenants_, [&](const auto& entry) {
+    return entry.second.end_time <= now && entry.second.checkpoint_id < checkpoint_id;
+  });
   for (const auto& [tenant, backlog] : backlogs) {
     const Duration waiting_time = write_timeout_ - (backlog.first_deadline - now);
     if (backlog.write_count < kOverloadWriteCount || waiting_time < write_timeout_ / kOverloadTimeoutDivisor) continue;
     record_rare_branch("writes refused because checkpoints are behind");
-    overloading_tenants_[tenant] = now + write_timeout_;
+    overloading_tenants_[tenant] = {now + kMinOverloadDuration, checkpoint_id};
   }
 }
 

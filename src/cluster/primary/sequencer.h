@@ -104,7 +104,12 @@ class Sequencer {
     ClientId id = 0;
     std::list<Write> writes;  // Not sequenced yet.
     bool is_waiting_for_checkpoint = false;
-    bool is_overloading = false;  // Its writes are refused instead of waiting for a checkpoint.
+    std::optional<TenantId> overloading_tenant;  // During its overload, all writes of this client are treated alike.
+  };
+  // A tenant's writes are refused instead of waiting for a checkpoint, until both the time and a later checkpoint.
+  struct Overload {
+    TimePoint end_time;
+    uint64_t checkpoint_id;
   };
   struct SequencedWrite {
     SequencedWrite() = default;
@@ -178,8 +183,7 @@ class Sequencer {
   FairSemaphore preparation_turn_{"the validation of large transactions", 1};
   FairSemaphore backlog_turn_{"the sequencing of queued writes", 1};
   TransactionPreparation* preparation_ = nullptr;
-  // Until these times, the tenants' writes are refused instead of waiting for a checkpoint.
-  std::map<TenantId, TimePoint> overloading_tenants_;
+  std::map<TenantId, Overload> overloading_tenants_;
 
   std::map<ClientId, Client> clients_;
   std::deque<SequencedWrite> sequenced_;                                        // In position order.

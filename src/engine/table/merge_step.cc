@@ -14,6 +14,22 @@ constexpr double kMaxSourceShare = 0.75;
 // A typical entry of an interior page.
 constexpr size_t kChildEntryBytes = 64;
 
+// Divides the length of each page, plus its part `ancestor_bytes` of the pages above it, equally among its entries.
+// Returns the sum for the rows in the key range of `node`, whose pages are pinned.
+double count_range_bytes(const TreeNode& node, double ancestor_bytes, const PageLoader& loader) {
+  const PageView page = loader.get_pinned_page(node.subtree.page.key)->get_view();
+  const double entry_bytes =
+      (ancestor_bytes + node.subtree.page.get_plain_length()) / static_cast<double>(page.get_entry_count());
+  if (node.is_leaf()) {
+    const size_t end_index = node.upper_key ? page.count_keys_below(*node.upper_key) : page.get_entry_count();
+    return entry_bytes * static_cast<double>(end_index - page.count_keys_below(node.lower_key));
+  }
+  double byte_count = 0;
+  visit_children(node, page,
+                 [&](const TreeNode& child) { byte_count += count_range_bytes(child, entry_bytes, loader); });
+  return byte_count;
+}
+
 }  // namespace
 
 MergeTrees MergeTrees::select_trees(const TableDescriptor& table, RunRange source_runs) {
@@ -91,7 +107,6 @@ bool MergeStep::choose_key_range(const MergeTrees& trees) {
 bool MergeStep::collect_rows(std::span<const Tree> sources) {
   bool is_complete = true;
   source_bytes_ = 0;
-  size_t row_bytes = 0;
   std::vector<Row> merged_rows;
   for (const Tree& source : sources) {
     const TreeNode range{source.root, progress_.next_key, end_key_};
@@ -104,13 +119,11 @@ bool MergeStep::collect_rows(std::span<const Tree> sources) {
       return page;
     });
     if (!is_complete) continue;
-    const std::span<const Row> selected_rows = range.select_rows(rows);
-    for (const Row& row : selected_rows) row_bytes += get_stored_size(row);
-    merged_rows = merge_rows(merged_rows, selected_rows);
+    merged_rows = merge_rows(merged_rows, range.select_rows(rows));
   }
   if (!is_complete) return false;
   rows_ = std::move(merged_rows);
-  source_bytes_per_row_ = static_cast<double>(row_bytes) / static_cast<double>(std::max<size_t>(rows_.size(), 1));
+  row_sources_.assign(sources.begin(), sources.end());
   return true;
 }
 
@@ -132,8 +145,11 @@ bool MergeStep::collect_source_pages(std::span<const Tree> sources) {
 void MergeStep::write_pages(MergeTrees& trees, PageSink& sink) {
   trees.target = merge_into_tree(trees.target, trees.target_kind, rows_, layout_, loader_, sink);
   if (end_key_) {
-    const auto byte_count = static_cast<uint64_t>(source_bytes_per_row_ * static_cast<double>(rows_.size()));
-    progress_ = {*end_key_, progress_.byte_count + byte_count};
+    double byte_count = 0;
+    for (const Tree& source : row_sources_) {
+      byte_count += count_range_bytes({source.root, progress_.next_key, end_key_}, 0, loader_);
+    }
+    progress_ = {*end_key_, progress_.byte_count + static_cast<uint64_t>(byte_count)};
   } else {
     for (const PageReference& reference : source_pages_) sink.release_page(reference);
     trees.sources.clear();

@@ -25,7 +25,7 @@ struct MergeTrees {
 // How much of the sources is in the target.
 struct MergeProgress {
   std::string next_key;     // The rows below it.
-  uint64_t byte_count = 0;  // Of those rows, including the versions that newer sources hide.
+  uint64_t byte_count = 0;  // The part of the sources' Tree::byte_count that those rows take.
 };
 
 // Merges the next key range of a compaction's sources into its target. The sources stay as they are, and hide the same
@@ -58,7 +58,7 @@ class MergeStep {
   PageLoader& loader_;
   std::optional<std::string> end_key_;  // Exclusive. Empty in the last step.
   std::vector<Row> rows_;               // Each round of loading the target can only shorten it.
-  double source_bytes_per_row_ = 0;     // For each of `rows_`.
+  std::vector<Tree> row_sources_;       // From which `rows_` were read. Only their pages are pinned after a relocation.
   size_t source_bytes_ = 0;
   size_t target_bytes_ = 0;
   std::vector<PageReference> source_pages_;  // For the last step.

@@ -45,6 +45,20 @@ TEST_F(OverloadTest, ManyWaitingWritesAreRefusedEarlyAndLaterOnesAtOnce) {
   EXPECT_THAT(scan_table(0, "t"), testing::ElementsAre("accepted", "value", "large", testing::SizeIs(2 * kMiB)));
 }
 
+TEST_F(OverloadTest, RefusalsDoNotProlongTheOverload) {
+  for (const Future<Response>& reply : send_writes(1100)) wait_for_reply(reply);
+  remove_faults(0);
+  // Each round fills the tenant's share, so that some of its writes wait for the next checkpoint.
+  const auto count_refusals = [&] {
+    return std::ranges::count_if(send_writes(8),
+                                 [&](const auto& reply) { return !wait_for_reply(reply).get_position(); });
+  };
+  for (const TimePoint end_time = get_time() + 5s; get_time() < end_time; run_for(100ms)) count_refusals();
+  const size_t wait_count = get_branch_count("write waits for its share of the overlay");
+  for (int round = 0; round < 20; ++round) ASSERT_EQ(count_refusals(), 0) << "round " << round;
+  EXPECT_GT(get_branch_count("write waits for its share of the overlay"), wait_count);
+}
+
 TEST_F(OverloadTest, FewWritesWaitForTheCheckpoint) {
   const std::vector<Future<Response>> replies = send_writes(100);
   run_for(8s);

@@ -17,6 +17,22 @@ TEST(LargeRunTest, FilterDoesNotShrinkMergeSteps) {
   EXPECT_GT(table.progress.byte_count, kStepBytes / 8);
 }
 
+TEST(LargeRunTest, ProgressIncludesTheInteriorPagesOfLongKeys) {
+  StoredTable table({.merge_threshold_bytes = 0}, kMiB);
+  table.scope = TableUpdate::Scope::kRunsOnly;
+  Changes changes;
+  for (int index = 0; index < 2000; ++index) changes[fmt::format("{:04000}", index)] = "v";
+  table.apply_changes(changes);
+  const uint64_t run_bytes = table.descriptor.runs.back().byte_count;
+  uint64_t copied_bytes = 0;
+  while (!table.descriptor.runs.empty()) {
+    copied_bytes = table.progress.byte_count;
+    table.apply_merge_step(128 * kKiB);
+  }
+  EXPECT_GT(copied_bytes, run_bytes * 95 / 100);
+  EXPECT_LT(copied_bytes, run_bytes);
+}
+
 TEST(LargeRunTest, UpdateInTheNewestFormatLeavesLargeRunsToCompactions) {
   PageEnvironment pages;
   PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);

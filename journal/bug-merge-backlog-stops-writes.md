@@ -1,0 +1,31 @@
+# A table's writes stopped during a merge of runs, after a switchover and in a store outage
+
+**Found by** two independent testers (models), of the storage engine and of the system's limits.
+
+**Symptoms.** Writes waited for 9.5 s and got `UNAVAILABLE writes to this table arrive faster than they can be merged`:
+
+- while a merge of runs raised `merge_backlog_bytes` from 339 to 441 MiB without any write;
+- after `PROMOTE`, which raised it from 100 to 340 MiB;
+- from the first second of a store outage on log nodes, with the overlay at 65 of 1,024 MiB.
+
+**Causes.** A step leaves the rows that it has copied in its sources. The backlog deducted them only for merges into the base, and without their interior pages, which are a third or more of a run with long keys.
+`stored-bytes` did not deduct them at all. That progress is only in the primary's memory. And only a finished checkpoint granted credit.
+
+**Fix.** The progress of every compaction is deducted, in the unit of the trees' sizes: each row counts its part of its leaf and of the pages above it.
+
+The checkpointer is *catching up* at the start of a term, after an abandoned checkpoint, and once the store has completed no upload for 1.5 s. That lasts while each checkpoint is late, but faster than the one before it.
+Meanwhile it renews the credits every second, and the backlog is *tolerated*: it does not lower a credit. So is that of an unreadable table. An eighth of what the table then merges goes to its tolerated backlog, which also
+falls with the backlog itself. It never exceeds half of the base plus twice the overlay limit, so repeated takeovers cannot let the runs grow without a bound.
+
+Two further stops would have followed. Reads that fail in an outage made a compaction restart with steps of 4 KiB. And a successor's merge could reserve 32 runs, which leaves only 8 until the credit is 0; it now takes at most 20.
+
+| Rejected, on paper | Why |
+| --- | --- |
+| Store the progress in the catalog | It needs a new stored format, and does nothing for an outage. |
+| Infer the progress from the trees or the page lists | A wrong guess would skip rows, and lose them. |
+| A floor for the credit at the rate of the table's merges | Steps are installed only in some checkpoints, and in none during an outage. |
+| Renew credits whenever a checkpoint is late | If the load makes it late, that makes the next one later. |
+
+**Cost.** A successor still repeats the merge. Until the tolerated backlog is gone, a table can have more unmerged bytes, and a writer that merges limit gets 7/8 of their rate.
+
+**Tests.** `BacklogTest` and `BacklogOutageTest` in `tests/cluster/checkpoint`, `ProgressIncludesTheInteriorPagesOfLongKeys`, and with `--long` `tests/faults/test_sustained_writes.py`.
