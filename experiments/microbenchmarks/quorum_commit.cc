@@ -84,7 +84,7 @@ class OpenLoopWriter {
       } else {
         last_batch_ =
             share_bytes(std::string((due_count - sent_count) * options_.row_bytes, static_cast<char>(due_count)));
-        writer_.append_batch(last_batch_);
+        writer_.append_batch(last_batch_, 0);
         batch_ends_.push_back(sent_count = due_count);
       }
     }
@@ -137,7 +137,7 @@ Task<> run_writers(const Options& options, std::vector<MemberProcess> processes,
     std::vector<Duration> latencies;
     while (term == 1 && static_cast<double>(latencies.size()) <= options.seconds * 300) {
       const TimePoint start_time = get_current_time();
-      const Status status = co_await confirm_generation_is_open(links, members, get_deadline());
+      const auto status = co_await confirm_generation_is_open(links, members, get_deadline());
       FSTORE_CHECK(status);
       latencies.push_back(get_current_time() - start_time);
     }

@@ -91,3 +91,17 @@ def test_write_that_is_rejected_at_max_clients_changes_nothing(cluster):
     wait_until(is_client_rejected, "clients hold all connections")
     primary.connect().expect_error("ERR", "ROW.PUT", "jobs", "1", "REPLICATE")
     assert monitor.read_latest("ROW.GET", "jobs", "1") is None
+
+
+def test_follower_that_is_cut_off_from_the_primary_serves_every_acknowledged_write(cluster):
+    """It reaches the store and the log nodes."""
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(use_proxies=True, checkpoint_interval="1h")
+    follower = cluster.start_follower()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    primary.peer_proxy.block()
+    for index in range(0, 10, 2):
+        client.write("ROW.PUT", "orders", index, "open")
+        client.write("ROW.PUT", "orders", index + 1, "open")
+        assert follower.connect().read_latest("ROW.COUNT", "orders") == index + 2

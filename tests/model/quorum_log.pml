@@ -94,7 +94,10 @@ mtype:rule = {
   proof_after_root_update,
   switch_stops_proofs,
   store_proof_reads_root_first,
-  store_proof_dates_from_root
+  store_proof_dates_from_root,
+  member_proof_needs_two_members,
+  member_proof_reads_store,
+  member_proof_reads_root_last
 };
 #define HOLDS(rule) (REMOVED_RULE != rule)
 
@@ -596,6 +599,37 @@ end:
   od
 }
 
+/* Without the primary, it asks the members of the generation in its root for their last batch, and reads the store. */
+inline probe_member(m) { SET_FLAG(g, m, PROBED); proven_log = MAX(proven_log, (G.tail[m] == 0 -> 0 : G.base_log | G.tail[m])); sort_members(g) }
+proctype read_with_member_proof() {
+  byte g, expected_log, proven_log;
+  bool has_read_store, has_read_root;
+end_first_root:
+  d_step { root_generation != NO_GENERATION -> g = root_generation }
+end_arrival:
+  d_step { visible_log != 0 -> expected_log = visible_log }
+end:
+  do
+  :: d_step { CONFIRMS_GENERATION(0) -> probe_member(0) }
+  :: d_step { CONFIRMS_GENERATION(1) -> probe_member(1) }
+  :: d_step { CONFIRMS_GENERATION(2) -> probe_member(2) }
+  :: d_step {
+       !has_read_store ->
+       has_read_store = true;
+       proven_log = MAX(proven_log, checkpoint_log);
+       for (i : 0 .. TERM_COUNT * SLOT_COUNT - 1) { proven_log = (slots[i] == SEAL -> proven_log : MAX(proven_log, slots[i])) }
+       skip
+     }
+  :: d_step { has_read_store && !has_read_root && root_generation == g -> has_read_root = true }
+  :: d_step {
+       COUNT_FLAG(g, PROBED) >= (HOLDS(member_proof_needs_two_members) -> 2 : 1) &&
+       (has_read_root || (!has_read_store && !HOLDS(member_proof_reads_store) && root_generation == g) ||
+        (has_read_store && !HOLDS(member_proof_reads_root_last))) ->
+       assert(IS_PREFIX(expected_log, proven_log))
+     }
+  od
+}
+
 /* Reads the root, finds the end of the store's log, and reads the root again. */
 proctype read_with_store_proof() {
   byte expected_log, proven_log;
@@ -620,6 +654,7 @@ init {
     }
     if
     :: HAS_READER -> run read_with_store_proof()
+    :: HAS_READER -> run read_with_member_proof()
     :: HAS_READER ->
        select (term : 1 .. TERM_COUNT);
        select (g : 0 .. GENERATION_COUNT - 1);

@@ -96,6 +96,9 @@ COUNTEREXAMPLE_BOUNDS = {
     "switch_stops_proofs": "writes=1 reader",
     "store_proof_reads_root_first": "writes=1 reader",
     "store_proof_dates_from_root": "writes=1 reader",
+    "member_proof_needs_two_members": "writes=1 reader",
+    "member_proof_reads_store": "writes=1 reader",
+    "member_proof_reads_root_last": "generations=2 faulty_generations=0 writes=1 reader",
 }
 
 

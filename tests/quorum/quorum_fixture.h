@@ -43,7 +43,7 @@ class QuorumFixture {
   }
   void append_batch(std::string batch) {
     const Executor::Scope scope(executor);
-    writer->append_batch(share_bytes(std::move(batch)));
+    writer->append_batch(share_bytes(std::move(batch)), writer->get_appended_count());
   }
   bool wait_until_committed(Duration timeout = 2s) {
     return scheduler.run_until([&] { return writer->get_committed_count() == writer->get_appended_count(); }, timeout);

@@ -91,7 +91,7 @@ LogReport report_log(const ClusterSample& previous, const ClusterSample& current
   }
   if (primary != nullptr && primary->get_number("promotable") && !has_promotable_follower(current)) {
     report.problems.emplace_back(
-        "no follower is --promotable, so LATEST and new connections wait while the primary is down");
+        "no follower is --promotable, so LATEST and new connections can wait while the primary is down");
   }
   return report;
 }

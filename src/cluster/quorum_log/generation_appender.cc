@@ -39,10 +39,11 @@ AppendedBatch GenerationAppender::append_batch(SegmentHeader header, SegmentBuil
   header.is_partial = true;
   Generation& generation = new_ ? *new_ : *current_;
   header.in_flight_count = generation.is_published ? 0 : kUnknownInFlightCount;
-  unreleased_positions_.push_back(header.previous_position + records.get_record_count());
+  const Position end_position = header.previous_position + records.get_record_count();
+  unreleased_positions_.push_back(end_position);
   SharedBytes bytes = records.finish_segment(header);
-  const quorum::BatchIndex index = generation.writer.append_batch(bytes);
-  if (new_) held_batches_.push_back(bytes);
+  const quorum::BatchIndex index = generation.writer.append_batch(bytes, end_position);
+  if (new_) held_batches_.push_back({bytes, end_position});
   if (header.ends_with_cut) callbacks_.on_cut(header.slot.sequence + 1, {current_->serial, index + 1});
   return {std::move(bytes), wait_for_commit(batch_count_++)};
 }
@@ -88,7 +89,7 @@ void GenerationAppender::release_batches(uint64_t batch_count) {
 
 void GenerationAppender::update_commits() {
   for (; new_ && batch_count_ - held_batches_.size() < new_->get_committed_count(); held_batches_.pop_front()) {
-    current_->writer.append_batch(std::move(held_batches_.front()));
+    current_->writer.append_batch(std::move(held_batches_.front().bytes), held_batches_.front().end_position);
   }
   record_commits(current_->get_committed_count());
 }

@@ -60,6 +60,11 @@ class GenerationAppender {
     quorum::GenerationWriter writer;
   };
 
+  struct HeldBatch {
+    SharedBytes bytes;
+    Position end_position = 0;
+  };
+
   Task<bool> wait_for_commit(uint64_t index);
   void release_batches(uint64_t batch_count);
   void update_commits();
@@ -75,8 +80,8 @@ class GenerationAppender {
   uint64_t committed_count_ = 0;
   Signal committed_;
   std::unique_ptr<Generation> current_;
-  std::unique_ptr<Generation> new_;       // Set during an overlap.
-  std::deque<SharedBytes> held_batches_;  // The last batches of `new_`, which `current_` has not been sent.
+  std::unique_ptr<Generation> new_;     // Set during an overlap.
+  std::deque<HeldBatch> held_batches_;  // The last batches of `new_`, which `current_` has not been sent.
 };
 
 }  // namespace fstore

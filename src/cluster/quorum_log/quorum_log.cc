@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kMemberTimeout = 1s;
 constexpr Duration kRootPollInterval = 500ms;
+// Below the rate at which a log node takes refused logins for guesses.
+constexpr Duration kFailedProbeDelay = 250ms;
 // The replaced roots, which running nodes and backups may have, had serials up to an unknown value.
 constexpr uint64_t kRestoredSerialStep = 1'000'000;
 
@@ -122,6 +124,40 @@ Task<std::optional<uint64_t>> QuorumLog::confirm_generation(TimePoint deadline) 
   const quorum::GenerationMembers members = get_generation_members(*root, location);
   if (!co_await quorum::confirm_generation_is_open(proof_links_, members, deadline)) co_return std::nullopt;
   co_return root->generation.nonce;
+}
+
+// The root names the generation before and after `start_time`, so each position that was visible then is in the store,
+// or committed on that generation. Any two members include one that has such a batch.
+Task<LogEnd> QuorumLog::prove_freshness(std::string own_address) {
+  const TimePoint start_time = get_current_time();
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  const std::string location = replica_.store.get_location();
+  if (!root->has_open_generation(location) || start_time < next_probe_time_)
+    co_return co_await StoreLog::prove_freshness(std::move(own_address));
+
+  const quorum::GenerationMembers members = get_generation_members(*root, location);
+  TaskGroup tasks;
+  Future<Result<std::optional<Position>>> probe =
+      tasks.spawn(quorum::confirm_generation_is_open(proof_links_, members, start_time + kMemberTimeout));
+  LogEnd end = co_await StoreLog::prove_freshness(std::move(own_address));
+  // The members cannot show that the store has lost a segment before their first batch.
+  if (end.generation != root->generation || end.root_term != root->generation.term || end.generation.is_loss_accepted ||
+      end.free_slot.sequence < end.generation.first_sequence) {
+    co_return end;
+  }
+  // Unreachable members must not delay the next read of the log.
+  co_await probe.wait_until_ready(start_time + kProbeInterval);
+  if (!probe.is_ready()) co_return end;
+  const std::optional<Position> position = probe.take_value().value_or(std::nullopt);
+  if (!position) {
+    next_probe_time_ = start_time + kFailedProbeDelay;
+    co_return end;
+  }
+  record_rare_branch("freshness proven without the primary");
+  end.time = start_time;
+  end.position = std::max(end.position, *position);
+  end.is_proof = true;
+  co_return end;
 }
 
 Task<Status> QuorumLog::check_takeover() {

@@ -19,6 +19,8 @@ class QuorumLog final : public StoreLog {
   // It also seals the generation, and stores the batches that the store lacks. The root goes on naming the generation
   // until the appender replaces it.
   Task<Result<LogEnd>> seal_earlier_terms(SealRequest request) override;
+  // While a generation is open, the members bound what it has committed, so the result can be ahead of the applied log.
+  Task<LogEnd> prove_freshness(std::string own_address) override;
   Task<std::optional<uint64_t>> confirm_generation(TimePoint deadline) override;
   Task<Status> check_takeover() override;
   void note_started_term(Term term) override;
@@ -37,6 +39,7 @@ class QuorumLog final : public StoreLog {
   quorum::MemberLinks links_{transport_};
   // A follower keeps these open. The fault that causes a takeover may have silenced them, so it uses links_.
   quorum::MemberLinks proof_links_{transport_};
+  TimePoint next_probe_time_ = kDistantPast;  // Of prove_freshness().
   // Of this node, and of the primaries that have proven to it that they use the same store.
   std::set<EndpointTag> endpoint_tags_{compute_endpoint_tag(replica_.store)};
   Term tagged_term_ = 0;  // The last one whose primary's tag was added.

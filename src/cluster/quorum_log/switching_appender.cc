@@ -134,7 +134,7 @@ Task<bool> SwitchingAppender::wait_for_confirmation() {
 // During an overlap, the root may name either of two generations.
 Task<bool> SwitchingAppender::confirm_generations(TimePoint deadline) {
   TaskGroup tasks;
-  std::optional<Future<Status>> new_status;
+  std::optional<Future<Result<std::optional<Position>>>> new_status;
   if (const quorum::GenerationMembers* members = generation_appender_->find_new_members()) {
     new_status = tasks.spawn(quorum::confirm_generation_is_open(links_, *members, deadline));
   }

@@ -60,6 +60,7 @@ Task<> Follower::fall_back_to_store() {
   };
   bool was_proof_slow = false;
   LogSlot free_slot;
+  Position position = 0;
   TimePoint advance_time = get_current_time();
   while (true) {
     TimePoint proof_time = get_current_time();
@@ -76,10 +77,14 @@ Task<> Follower::fall_back_to_store() {
       const LogEnd log_end = end.take_value();
       proof_time = log_end.time;
       if (std::exchange(free_slot, log_end.free_slot) != log_end.free_slot) advance_time = proof_time;
+      if (std::exchange(position, log_end.position) != log_end.position) advance_time = proof_time;
       Freshness freshness = log_end.get_freshness();
       // The end of a standby's log bounds what its nodes have served, but not what the source has acknowledged.
       if (follows_standby) freshness.acknowledged = {};
-      if (log_end.is_proof) certify_freshness(replica_, freshness);
+      // Reads would wait for uploads, so with log nodes a starting node first tries the stream.
+      const bool awaits_stream = verifier_.is_pending(log_end.root_term) &&
+                                 replica_.roots.get_newest_root()->has_open_generation(replica_.store.get_location());
+      if (log_end.is_proof && !awaits_stream) certify_freshness(replica_, freshness);
     }
     replica_.errors.mark_started();
     // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.

@@ -25,7 +25,8 @@ struct LogEnd {
   LogSlot free_slot;         // Where the stored log continues.
   Term root_term = 0;        // From a read of the root after `time`.
   LogGeneration generation;  // From the same read.
-  // It is a proof of freshness only if no generation was open, since log nodes commit ahead of the store.
+  // Log nodes commit ahead of the store, so the end of the stored log is no proof of freshness if a generation was
+  // open.
   bool is_proof = true;
 
   [[nodiscard]] Freshness get_freshness() const { return {{time, position}, {time, position}}; }
@@ -112,7 +113,7 @@ class Log {
   virtual Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure) = 0;
   Task<LogEnd> catch_up() { return catch_up(nullptr); }
   // Like catch_up(), but the result is no proof if another node than that at `own_address` has applied a segment that
-  // the store has lost. One call at a time.
+  // the store has lost. The position of a proof may not be stored yet. One call at a time.
   virtual Task<LogEnd> prove_freshness(std::string own_address) = 0;
   // True once the applied log is known to continue in `term`, so that the stream of its primary may be used.
   [[nodiscard]] virtual bool has_reached_term(Term term) const = 0;

@@ -14,6 +14,7 @@ struct ProbeResults {
   size_t pending_count = 0;
   std::array<size_t, 4> status_counts{};
   std::string failures;
+  std::optional<Position> end_position = 0;  // The highest of the open members, unless one reports none.
   Signal changed;
 
   [[nodiscard]] size_t get_count(GenerationStatus status) const { return status_counts[fmt::underlying(status)]; }
@@ -30,6 +31,10 @@ Task<> probe_member(MemberLink& link, GenerationId id, TimePoint deadline, Probe
   if (!reply || reply->state.status != GenerationStatus::kOpen) {
     results.failures += fmt::format("; {}: {}", link.get_address(),
                                     reply ? get_status_name(reply->state.status) : reply.error().message);
+  } else if (reply->next_position == kUnknownPosition) {
+    results.end_position.reset();
+  } else if (results.end_position) {
+    results.end_position = std::max(*results.end_position, reply->next_position - 1);
   }
   results.changed.notify_all();
 }
@@ -44,7 +49,8 @@ bool is_recoverable(const ProbeResults& results) {
 
 }  // namespace
 
-Task<Status> confirm_generation_is_open(MemberLinks& links, const GenerationMembers& members, TimePoint deadline) {
+Task<Result<std::optional<Position>>> confirm_generation_is_open(MemberLinks& links, const GenerationMembers& members,
+                                                                 TimePoint deadline) {
   const GenerationId id = members.id;
   // The member that has answered last is asked first.
   std::vector<MemberLink*> unasked;
@@ -66,7 +72,7 @@ Task<Status> confirm_generation_is_open(MemberLinks& links, const GenerationMemb
       co_await results.changed.wait(unasked.empty() ? kNoDeadline : hedge_time);
     }
   }
-  co_return Status();
+  co_return results.end_position;
 }
 
 Task<Status> check_generation_is_recoverable(MemberLinks& links, const GenerationMembers& members, TimePoint deadline) {

@@ -35,10 +35,10 @@ GenerationWriter::GenerationWriter(Transport& transport, const GenerationMembers
   tasks_.spawn(send_probes());
 }
 
-BatchIndex GenerationWriter::append_batch(SharedBytes batch) {
+BatchIndex GenerationWriter::append_batch(SharedBytes batch, Position end_position) {
   FSTORE_CHECK(batch->size() <= kMaxBatchBytes);
   const uint64_t byte_count = batch->size() + kBatchOverheadBytes;
-  kept_batches_.push_back({std::move(batch), appended_bytes_});
+  kept_batches_.push_back({std::move(batch), end_position, appended_bytes_});
   appended_bytes_ += byte_count;
   for (Member& member : members_) send_batches(member);
   return get_appended_count() - 1;
@@ -53,9 +53,10 @@ void GenerationWriter::send_batches(Member& member) {
   const uint64_t window_end = get_stream_offset(member.synced_count) + kWindowBytes;
   for (; member.sent_count < get_appended_count() && get_stream_offset(member.sent_count) < window_end;
        ++member.sent_count) {
-    const SharedBytes& batch = kept_batches_[member.sent_count - first_kept_index_].bytes;
+    const KeptBatch& batch = kept_batches_[member.sent_count - first_kept_index_];
     member.channel->send_message(
-        encode_message(Append{member.id, member.sent_count, *batch}, batch->size() + kBatchOverheadBytes));
+        encode_message(Append{member.id, member.sent_count, *batch.bytes, batch.end_position + 1},
+                       batch.bytes->size() + kBatchOverheadBytes));
   }
   update_transfer_time(member);
 }

@@ -35,7 +35,7 @@ class GenerationWriter {
   GenerationWriter(Transport& transport, const GenerationMembers& members, Callback on_commit);
 
   // The caller bounds the size of the uncommitted batches.
-  BatchIndex append_batch(SharedBytes batch);
+  BatchIndex append_batch(SharedBytes batch, Position end_position);
 
   [[nodiscard]] BatchIndex get_appended_count() const { return first_kept_index_ + kept_batches_.size(); }
   [[nodiscard]] BatchIndex get_committed_count() const { return committed_count_; }
@@ -55,6 +55,7 @@ class GenerationWriter {
   };
   struct KeptBatch {
     SharedBytes bytes;
+    Position end_position = 0;
     uint64_t stream_offset = 0;  // The size of all earlier batches.
   };
 

@@ -68,8 +68,7 @@ void LogMember::handle_request(const ChannelPointer& channel, const Append& requ
     if (const ChannelPointer client = weak_channel.lock()) client->send_message(encode_message(make_reply(id)));
   };
   const std::shared_ptr<StoredGeneration> generation = find_generation(request.generation);
-  if (!generation || !generation->append_batch(request.index, request.batch, std::move(owner), send_state))
-    send_state();
+  if (!generation || !generation->append_batch(request, std::move(owner), send_state)) send_state();
 }
 
 Task<Description> LogMember::execute_request(Describe /*request*/) const { co_return describe_member(); }
@@ -121,7 +120,8 @@ std::shared_ptr<StoredGeneration> LogMember::find_generation(GenerationId id) co
 
 StateReply LogMember::make_reply(GenerationId id) const {
   const std::shared_ptr<StoredGeneration> generation = find_generation(id);
-  return {.state = generation ? generation->get_state() : GenerationState{id}};
+  if (!generation) return {.state = {id}};
+  return {.state = generation->get_state(), .next_position = generation->get_next_position()};
 }
 
 }  // namespace fstore::quorum

@@ -32,14 +32,16 @@ Task<> StoredGeneration::wait_until_created() {
   while (is_creating_ && !is_deleted_) co_await frames_changed_.wait();
 }
 
-bool StoredGeneration::append_batch(BatchIndex index, std::string_view batch, SharedBytes owner, Callback on_sync) {
+bool StoredGeneration::append_batch(const Append& request, SharedBytes owner, Callback on_sync) {
   if (state_.status != GenerationStatus::kOpen) return false;
   // After a reconnection, the primary repeats batches that are still being synced, and expects their acknowledgment.
   on_sync_ = std::move(on_sync);
-  if (index != next_index_ || batch.size() > kMaxBatchBytes || pending_bytes_ >= kMaxPendingBytes) return false;
+  if (request.index != next_index_ || request.batch.size() > kMaxBatchBytes || pending_bytes_ >= kMaxPendingBytes)
+    return false;
   ++next_index_;
+  next_position_ = request.next_position;
   pending_bytes_ += owner->size();
-  pending_batches_.push_back({batch, std::move(owner)});
+  pending_batches_.push_back({request.batch, std::move(owner)});
   write_needed_.notify_all();
   return true;
 }

@@ -18,11 +18,13 @@ class StoredGeneration {
   StoredGeneration(FrameFile& file, GenerationId id, const std::vector<StoredFrame>& frames);
 
   [[nodiscard]] const GenerationState& get_state() const { return state_; }
+  // See StateReply.
+  [[nodiscard]] Position get_next_position() const { return next_position_; }
   Task<> wait_until_created();
 
-  // Returns false if the batch is ignored. `owner` keeps `batch` alive. `on_sync` replaces the previous callback, and
+  // Returns false if the batch is ignored. `owner` keeps it alive. `on_sync` replaces the previous callback, and
   // is called whenever `end_index` has advanced.
-  bool append_batch(BatchIndex index, std::string_view batch, SharedBytes owner, Callback on_sync);
+  bool append_batch(const Append& request, SharedBytes owner, Callback on_sync);
   // `end_index` is final from now on, even if a sync is in progress.
   void seal();
   // See Read.
@@ -52,6 +54,7 @@ class StoredGeneration {
   std::deque<PendingBatch> pending_batches_;
   size_t pending_bytes_ = 0;
   BatchIndex next_index_ = 0;  // Follows the pending batches.
+  Position next_position_ = 1;
   BatchIndex trim_index_ = 0;
   bool is_creating_ = false;
   bool is_sealed_ = false;

@@ -21,6 +21,8 @@ inline constexpr size_t kQuorumSize = 2;
 inline constexpr size_t kMaxBatchBytes = 128 * kMiB;
 
 using BatchIndex = uint64_t;
+// Release 0.5.0 sends no `next_position`.
+inline constexpr Position kUnknownPosition = 0;
 
 struct GenerationId {
   uint64_t database_id = 0;  // The public one, so that a duplicate never uses the generations of its original.
@@ -98,8 +100,12 @@ struct StateReply {
   uint64_t request_id = 0;  // 0 in reply to Append.
   GenerationState state;
   std::vector<std::string> batches;  // Only in reply to Read.
+  // Only for an open generation: that of the last Append that the member has accepted, or 1 before the first.
+  Position next_position = kUnknownPosition;
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.request_id, self.state, self.batches); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.request_id, self.state, self.batches, self.next_position);
+  }
 };
 
 struct Describe {
@@ -129,8 +135,11 @@ struct Append {
   GenerationId generation;
   BatchIndex index = 0;
   std::string_view batch;
+  Position next_position = kUnknownPosition;  // One more than the position at which the batch ends.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.generation, self.index, self.batch); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.generation, self.index, self.batch, self.next_position);
+  }
 };
 
 template <MessageType kRequestType>

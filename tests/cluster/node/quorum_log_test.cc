@@ -218,6 +218,16 @@ TEST_F(QuorumLogTest, EndOfTheStoredLogProvesNoFreshness) {
   EXPECT_EQ(read_row(2, make_key(0)), "STALE");
 }
 
+TEST_F(QuorumLogTest, FollowerThatIsCutOffFromThePrimaryWaitsForTheMembersLastBatch) {
+  wait_for_checkpoint();
+  get_cluster().isolate_node(2);
+  run_for(1s);
+  for (size_t index = 1; index < 40; index += 2, run_for(index * 10ms)) {
+    write_rows(2);
+    EXPECT_EQ(run_read(2, {"ROW.GET", "t", make_key(index), "LATEST"}), R"("value")");
+  }
+}
+
 TEST_F(QuorumLogTest, DeposedPrimaryCommitsAndProvesNothing) {
   put_row("key", "old");
   get_node(0).pause();
