@@ -12,4 +12,11 @@ writes before the seal, and refuses the others with `READONLY`.
 **Rejected.** Renewing the suspension, with which a candidate that can never claim would stop all writes. Abandoning the claim, since a PUT
 that was sent cannot be withdrawn.
 
-**Test.** `SwitchoverTest.ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndeterminate`.
+**With log nodes.** An independent tester (a model) of the log nodes then got 8 to 15 indeterminate writes. There the seal decides nothing: a successor can recover a batch that only one member has.
+Asking the members would leave exactly those batches open. So the old primary stops sending, and reads the successor's segments from the sequence of its first uncommitted batch.
+The first one with a gap, a cut or no records is the successor's own, and starts where the recovered log ends. Every successor writes one at once, also in 0.5.0.
+The writes stay indeterminate if a third node takes over meanwhile, or if the first write of the old term is among them.
+
+**Cost.** The old primary steps down after the successor's first segment, and holds the writes until then. Each batch adds an entry to a queue.
+
+**Tests.** `SwitchoverTest.ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndeterminate`, `DelayedSwitchoverTest`, and `test_late_claim_on_log_nodes_decides_every_write`.

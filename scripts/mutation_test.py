@@ -142,7 +142,7 @@ MUTATIONS: dict[str, list[Edit]] = {
             SWITCHES, "if (co_await confirm_generations", "if (deadline != kNoDeadline || co_await confirm_generations"
         )
     ],
-    "quorum-store-is-no-proof": [Edit("cluster/replication/follower.cc", "if (log_end.is_proof) ", "")],
+    "quorum-store-is-no-proof": [Edit("cluster/replication/follower.cc", "log_end.is_proof && ", "")],
     "quorum-switch-stores-batches": [Edit(SWITCHES, "co_await generation_appender_->store_all_batches();", "")],
     "quorum-switch-stops-proofs": [Edit(SWITCHES, "if (!pause_time_) {", "if (generation_appender_) {")],
     "quorum-overlap-stores-batches": [Edit(APPENDER, "  co_await store_all_batches();\n", "")],

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from harness.client import WAIT
+from harness.cluster import format_options
 from harness.security import SecureCluster
 from harness.waiting import wait_until
 
@@ -64,6 +65,30 @@ def test_follower_subscribes_to_a_primary_at_max_clients(cluster):
     wait_until(is_client_rejected, "clients hold all connections")
     assert cluster.start_follower().connect().read_latest("TABLE.LIST") == [b"orders"]
     assert "max number of clients" in primary.connect().call("PING").text
+
+
+def test_tls_is_enabled_one_process_at_a_time_if_the_log_nodes_come_first(cluster):
+    cluster.uses_log_nodes = True
+    secure = SecureCluster(cluster)
+    cluster.add_cleanup(secure.close)
+    certificate = secure.certificate
+    options = {"tls_cert": certificate.path, "tls_key": certificate.key_path}
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "orders")
+    for index, node in enumerate(cluster.log_nodes):
+        node.arguments += format_options(options)
+        node.restart()
+        writer.write("ROW.PUT", "orders", index, "open")
+
+    follower = cluster.spawn_node("follower", **options, tls_ca=secure.authority.path, promotable=True)
+    client = wait_until(lambda: secure.connect(follower.port), "the follower listens")
+    wait_until(lambda: client.get_info()["state"] == "serving", "the follower serves")
+    writer.write("ROW.PUT", "orders", "later", "open")
+    assert client.read_latest("ROW.COUNT", "orders") == 4
+    assert client.call("PROMOTE") == "OK"
+    wait_until(lambda: "writes commit on the log nodes" in follower.read_log(), "the log nodes are used again")
+    client.write("ROW.PUT", "orders", "with TLS", "open")
 
 
 @pytest.mark.xfail(reason="with --tls-cert, a follower reaches neither a primary nor log nodes without TLS")

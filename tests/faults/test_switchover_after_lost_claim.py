@@ -1,4 +1,4 @@
-"""A planned switchover on a slow store, where the first claim loses to a checkpoint."""
+"""A planned switchover on a slow store, where the claim loses to a checkpoint or takes effect late."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -6,9 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.client import get_error_code
+from harness.load import run_writers
 from harness.request_gate import GateRequestHandler, start_request_gate
 from harness.router import start_router
-from harness.store import format_store_url
+from harness.store import BUCKET, PREFIX, format_store_url
+from harness.waiting import wait_until
 
 REQUEST_DELAY_S = 3.2
 CLAIM_DELAY_S = 0.8
@@ -72,3 +74,20 @@ def test_switchover_on_a_slow_store_fails_no_write(cluster):
     assert promotion.result() == "OK"
     assert routed_errors == set()
     assert all(error.startswith(f"READONLY primary={successor.address}") for error in direct_errors), direct_errors
+
+
+def test_late_claim_on_log_nodes_decides_every_write(cluster):
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(write_timeout="60s")
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h", use_proxies=True)
+    client = primary.connect()
+    successor.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    with run_writers(primary, writer_count=8) as reply_counts:
+        successor.store_proxy.reject_requests("PUT", f"/{BUCKET}/{PREFIX}/root", status=503)
+        promotion = successor.connect()
+        promotion.send("PROMOTE")
+        wait_until(lambda: "resuming writes" in primary.read_log(), "the suspension expires")
+        successor.store_proxy.heal()
+        assert promotion.receive() == "OK"
+        wait_until(lambda: reply_counts["READONLY"], "the old primary refuses a write")
+    assert set(reply_counts) == {"OK", "READONLY"}, reply_counts

@@ -39,6 +39,8 @@ class GenerationAppender {
   Task<> store_all_batches();
   // The root has stopped naming the generation after that, so no successor can omit any of its batches.
   void commit_all_batches() { record_commits(batch_count_); }
+  // A successor has recovered all batches but the last `omitted_count`.
+  void commit_recovered_batches(uint64_t omitted_count) { record_commits(batch_count_ - omitted_count); }
 
   [[nodiscard]] const quorum::GenerationMembers& get_members() const { return current_->members; }
   [[nodiscard]] const quorum::GenerationWriter& get_writer() const { return current_->writer; }

@@ -88,7 +88,7 @@ void SwitchingAppender::start_store_commits() {
 }
 
 BatchLimits SwitchingAppender::get_limits() const {
-  if (pause_time_) return {};
+  if (pause_time_ || has_term_ended_) return {};
   if (!generation_appender_) return store_appender_->get_limits();
   const Duration spacing = kMaxBatchSpacing - generation_appender_->get_writer().get_round_trip_time();
   return {kMaxBatchesInFlight, std::max(spacing, kMinBatchSpacing),
@@ -102,7 +102,11 @@ AppendedBatch SwitchingAppender::append_batch(SegmentHeader header, SegmentBuild
   sent_position_ = header.previous_position + records.get_record_count();
   header.closes_previous = std::exchange(is_segment_open_, generation_appender_ && !header.ends_with_cut);
   if (generation_appender_) {
+    const size_t record_count = records.get_record_count();
     AppendedBatch batch = generation_appender_->append_batch(header, std::move(records));
+    header.slot = generation_appender_->get_archiver().get_end_slot();
+    --header.slot.sequence;
+    uncommitted_batches_.add_batch(batch_count_ - 1, header, record_count);
     return {std::move(batch.bytes), commit_batch(generation_appender_, std::move(batch.commit))};
   }
   AppendedBatch batch = store_appender_->append_batch(header, std::move(records));
@@ -113,6 +117,7 @@ template <typename Appender>
 Task<bool> SwitchingAppender::commit_batch([[maybe_unused]] std::shared_ptr<Appender> appender, Task<bool> commit) {
   Task<bool> task = std::move(commit);  // It is destroyed before `appender`.
   if (!co_await task) co_return false;
+  if constexpr (std::is_same_v<Appender, GenerationAppender>) uncommitted_batches_.commit_first_batch();
   if (--uncommitted_count_ == 0 && pause_time_) changed_.notify_all();
   co_return true;
 }
@@ -120,14 +125,17 @@ Task<bool> SwitchingAppender::commit_batch([[maybe_unused]] std::shared_ptr<Appe
 // On a contended row, the sync of the conflicts' empty batch would delay each successful write.
 std::optional<Task<bool>> SwitchingAppender::replace_empty_batch() {
   if (!generation_appender_) return std::nullopt;
-  ++batch_count_;
-  return wait_for_confirmation();
+  return wait_for_confirmation(batch_count_++);
 }
 
-Task<bool> SwitchingAppender::wait_for_confirmation() {
-  for (Backoff backoff;; co_await backoff.sleep()) {
-    if (const Result<bool> is_current = co_await confirm_term()) co_return *is_current;
+Task<bool> SwitchingAppender::wait_for_confirmation(uint64_t index) {
+  for (Backoff backoff; !is_deposed(); co_await backoff.sleep()) {
+    const Result<bool> is_current = co_await confirm_term();
+    if (is_current == true || (is_current && !is_deposed())) co_return *is_current;
   }
+  // A later batch that is part of the log shows that no successor had committed anything before it.
+  while (!recovered_batch_count_) co_await changed_.wait();
+  co_return index < *recovered_batch_count_;
 }
 
 // A successor commits only after it has sealed the generation that the root names, so two open members prove the term.
@@ -194,13 +202,29 @@ std::optional<uint64_t> SwitchingAppender::find_generation_nonce() const {
   return generation_appender_->get_members().id.nonce;
 }
 
-// A successor can recover a batch from one member, even if this node has not seen it commit.
 Task<std::optional<uint64_t>> SwitchingAppender::find_final_batch_count(uint64_t committed_count) {
+  if (generation_appender_) co_return co_await find_recovered_batch_count(committed_count);
   if (!store_appender_ || committed_count < switch_batch_count_) co_return std::nullopt;
   const std::shared_ptr<StoreAppender> appender = store_appender_;
   const uint64_t first_index = switch_batch_count_;
   const std::optional<uint64_t> count = co_await appender->find_final_batch_count(committed_count - first_index);
   co_return count ? std::optional(first_index + *count) : std::nullopt;
+}
+
+Task<std::optional<uint64_t>> SwitchingAppender::find_recovered_batch_count(uint64_t committed_count) {
+  has_term_ended_ = true;
+  const std::shared_ptr<GenerationAppender> appender = generation_appender_;
+  const std::optional<size_t> count =
+      co_await uncommitted_batches_.find_recovered_count(replica_.store, replica_.roots);
+  if (!count || generation_appender_ != appender) co_return std::nullopt;
+  const std::deque<UncommittedBatches::Batch>& batches = uncommitted_batches_.get_batches();
+  const uint64_t end_index =
+      *count > 0 ? batches[*count - 1].index + 1 : uncommitted_batches_.get_committed_end_index();
+  if (*count > 0) record_rare_branch("uncommitted batches found in the successor's log");
+  recovered_batch_count_ = std::max({committed_count, switch_batch_count_, end_index});
+  appender->commit_recovered_batches(batches.size() - *count);
+  changed_.notify_all();
+  co_return recovered_batch_count_;
 }
 
 std::optional<Position> SwitchingAppender::find_visible_position() const {

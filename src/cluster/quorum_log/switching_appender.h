@@ -6,6 +6,7 @@
 #include "cluster/quorum_log/endpoint_tag.h"
 #include "cluster/quorum_log/generation_appender.h"
 #include "cluster/quorum_log/member_selector.h"
+#include "cluster/quorum_log/uncommitted_batches.h"
 #include "cluster/replication/log_status.h"
 #include "cluster/store_log/store_appender.h"
 #include "runtime/base/backoff.h"
@@ -42,7 +43,8 @@ class SwitchingAppender final : public LogAppender {
   // The tasks of its batches keep the appender of a mode alive after a switch.
   template <typename Appender>
   Task<bool> commit_batch(std::shared_ptr<Appender> appender, Task<bool> commit);
-  Task<bool> wait_for_confirmation();
+  Task<bool> wait_for_confirmation(uint64_t index);
+  Task<std::optional<uint64_t>> find_recovered_batch_count(uint64_t committed_count);
   Task<bool> confirm_no_missed_takeover(TimePoint start_time);
   Task<bool> confirm_generations(TimePoint deadline);
   void start_store_commits();
@@ -98,6 +100,9 @@ class SwitchingAppender final : public LogAppender {
   uint64_t batch_count_ = 0;
   uint64_t switch_batch_count_ = 0;  // At the last pause.
   uint64_t uncommitted_count_ = 0;
+  UncommittedBatches uncommitted_batches_;  // Those on a generation.
+  bool has_term_ended_ = false;
+  std::optional<uint64_t> recovered_batch_count_;
   bool is_segment_open_ = false;         // The last batch is partial and has no cut.
   std::optional<TimePoint> pause_time_;  // Set during a switch that pauses the appends.
   bool is_closing_ = false;

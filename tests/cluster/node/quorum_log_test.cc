@@ -187,6 +187,42 @@ TEST_F(ShortFailoverTimeoutTest, CandidateThatWaitsForTheRestorationOfASegmentIs
   write_rows(1);
 }
 
+// The parameter is the number of log nodes that receive the last batches. The successor does not reach the third.
+class DelayedSwitchoverTest : public QuorumLogTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(DelayedSwitchoverTest, OldPrimaryDecidesEveryWriteFromTheSuccessorsLog) {
+  write_rows(1);
+  wait_for_checkpoint();
+  inject_fault(1, kPut, kRootKey, kHoldRequest);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return get_branch_count("writes resumed without a switchover") > 0; }));
+  Network& network = get_cluster().get_network();
+  network.block_link(get_node(1).get_address(), get_log_node(2).address);
+  for (size_t index = GetParam(); index < 3; ++index)
+    network.block_link(get_node(0).get_address(), get_log_node(index).address);
+  std::vector<Future<Response>> replies;
+  for (size_t index = 1; index <= 200; ++index, run_for(2ms)) {
+    if (index == 4) remove_faults(1);
+    send_command(0, {"TABLE.CREATE", "t"});
+    run_for(2ms);
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "value"}));
+  }
+  wait_for_takeover(1);
+  std::vector<std::string> expected{make_key(0), "value"};
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const Response response = wait_for_reply(replies[index]);
+    if (response.get_error_code().empty()) {
+      expected.insert(expected.end(), {make_key(index + 1), "value"});
+    } else {
+      ASSERT_THAT(response.value.text, HasSubstr("READONLY primary=" + get_node(1).get_address()));
+    }
+  }
+  EXPECT_EQ(expected.size() > 2, GetParam() > 0);
+  for (const size_t index : {0, 1, 2}) EXPECT_EQ(scan_table(index, "t"), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(MemberCounts, DelayedSwitchoverTest, testing::Values(0, 1, 2, 3));
+
 TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
   write_unstored_rows();
   for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
