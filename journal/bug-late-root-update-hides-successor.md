@@ -18,7 +18,7 @@
 
 **A lost pack.** Two of 1,500 seeds of the scenario `damage` then showed a loss from the same state. The successor had deleted the deposed primary's unpublished packs, as garbage. After the late update, that primary published the checkpoint
 that names them, and the next takeover used it. Nothing in that sequence needs this fix, but 229 seeds with the same fault showed it neither before nor after the fix. A primary that has found its seal now publishes no checkpoint
-(`RootTracker::mark_term_sealed()`), and both seeds pass. A publication that precedes its first proof after the pause can still do that harm. Closing that needs a search for the seal in the checkpointer, and was not tried.
+(`RootTracker::mark_term_sealed()`), and both seeds pass. A publication that precedes its first proof after the pause is [undone by the next start](bug-deposed-primary-publishes-deleted-packs.md).
 
 **Cost.** The first proofs after a pause or an outage take one more GET.
 

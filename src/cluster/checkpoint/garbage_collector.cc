@@ -300,6 +300,10 @@ Task<Status> GarbageCollector::confirm_root() {
       co_return make_error(ErrorCode::kPreconditionFailed, "the root has term {}, not {}", stored->root.term,
                            root_.term);
     }
+    // The successor may need the packs that a checkpoint after the seal has released.
+    if (roots_.is_term_sealed(root_.term)) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node has sealed term {}", root_.term);
+    }
     // The process may have been paused during a single slow read.
     const Duration duration = get_current_time() - start_time;
     const Duration latency = std::min(duration, std::exchange(root_read_duration_, duration));

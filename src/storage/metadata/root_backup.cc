@@ -4,7 +4,9 @@
 
 #include "storage/format/object_keys.h"
 #include "storage/format/standby.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore {
 namespace {
@@ -44,12 +46,18 @@ bool is_backup_newer(const Root& backup, const Root& root) {
   if (backup.database_id != root.database_id) return false;
   // Only a primary that has taken a standby over writes backups there.
   if (is_standby(backup) != is_standby(root)) return is_standby(root);
-  if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
+  // A deposed primary can reach higher checkpoint ids than its successor.
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
+  if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
   return backup.term > root.term || backup.version > root.version ||
          backup.generation.serial > root.generation.serial ||
          (backup.version == root.version && backup.term != root.term);
+}
+
+bool has_checkpoint_after_claim(const Root& root, const Root& backup) {
+  return backup.database_id == root.database_id && !is_standby(root) && !is_standby(backup) &&
+         root.checkpoint.id > backup.checkpoint.id && get_checkpoint_term(root) < backup.term;
 }
 
 bool is_backup_name_newer(RootBackupName name, const Root& root) {
@@ -63,9 +71,7 @@ Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root) {
   RootBackupName name;
   for (const ObjectSummary& object : *objects) name = std::max(name, parse_root_backup_key(object.key).value_or(name));
   if (name == RootBackupName()) co_return RootBackups();
-  const bool is_ancestor =
-      name <= get_last_name(root, get_checkpoint_term(root)) || name == get_last_name(root, root.term);
-  if (is_ancestor && !is_standby(root)) co_return backups;
+  if (name <= get_last_name(root, get_checkpoint_term(root)) && !is_standby(root)) co_return backups;
 
   Result<Root> backup = co_await read_object<Root>(store, {get_root_backup_key(name), {}, Priority::kControl});
   if (!backup && is_backup_name_newer(name, root)) {
@@ -73,9 +79,17 @@ Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root) {
                          "reading a backup that is newer than the root: {}; if this lasts, run fstore repair",
                          backup.error().message);
   }
+  if (!backup && name == get_last_name(root, root.term) && !is_standby(root)) co_return backups;
   // In a bucket that is being replicated, a backup can arrive before the objects that it names.
   if (!backup || backup->is_duplicate_at(store.get_location())) co_return RootBackups();
-  if (is_backup_newer(*backup, root)) backups.newer_root = std::move(*backup);
+  bool is_newer = is_backup_newer(*backup, root);
+  if (!is_newer && has_checkpoint_after_claim(root, *backup)) {
+    // A tool also stores the backup of a claim that has sealed nothing, and whose predecessor may therefore continue.
+    const auto first_key = co_await find_first_key(store, {get_log_key_prefix(backup->term)});
+    FSTORE_CO_RETURN_IF_ERROR(first_key);
+    is_newer = first_key->has_value();
+  }
+  if (is_newer) backups.newer_root = std::move(*backup);
   co_return backups;
 }
 

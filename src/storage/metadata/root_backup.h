@@ -32,6 +32,9 @@ Task<Status> store_root_backup_marker(ObjectStore& store);
 // A claim raises the term of an outdated root too, but not this one.
 Term get_checkpoint_term(const Root& root);
 bool is_backup_newer(const Root& backup, const Root& root);
+// True if an earlier primary has published the checkpoint of `root` after the claim of the term of `backup`. If that
+// term has started, its collector may have deleted the packs of that checkpoint.
+bool has_checkpoint_after_claim(const Root& root, const Root& backup);
 // True only if the name alone proves that.
 bool is_backup_name_newer(RootBackupName name, const Root& root);
 

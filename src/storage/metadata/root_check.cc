@@ -194,7 +194,7 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker* roots, const RootBa
     root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, &etag);
     FSTORE_CO_RETURN_IF_ERROR(root);
     if (roots != nullptr) roots->observe_root(*root);
-    if (!is_backup_newer(backup, *root)) co_return Status();
+    if (!is_backup_newer(backup, *root) && !has_checkpoint_after_claim(*root, backup)) co_return Status();
     if (roots == nullptr) co_return make_refusal(*root, fmt::format("'{}' is newer", key));
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await check_backup_complete(store, *root, backups));

@@ -53,6 +53,7 @@ class RootTracker {
   // Another node has sealed `term`, whatever the stored root says, and may have deleted its unpublished packs. From now
   // on, replace_root() publishes no checkpoint in that term, and fails once a later term is known.
   void mark_term_sealed(Term term) { sealed_term_ = term; }
+  [[nodiscard]] bool is_term_sealed(Term term) const { return term != 0 && sealed_term_ == term; }
   // For the primary, throughout its term. Rewrites a damaged or undeliverable root whose ETag has not changed.
   Task<> repair_damaged_roots();
   // Of the last begin_own_term().

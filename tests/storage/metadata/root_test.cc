@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/metadata/database_opener.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 #include "support/memory_object_store.h"
 #include "support/scheduler.h"
@@ -130,6 +131,26 @@ TEST_F(RootTest, SealedTermPublishesNoCheckpoint) {
   ASSERT_TRUE(scheduler_.wait_for_future(start_claim(second_, claim, 2)));
   ASSERT_TRUE(read_root(first_));
   EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(std::move(update)), ErrorCode::kPreconditionFailed));
+}
+
+TEST_F(RootTest, BackupOfASuccessorReplacesTheCheckpointOfADeposedPrimary) {
+  const auto make_root = [](uint64_t version, Term term, std::vector<Term> checkpoint_terms) {
+    Root root{kDatabaseId, version, term};
+    root.checkpoint.id = checkpoint_terms.size();
+    root.checkpoint_terms = std::move(checkpoint_terms);
+    return root;
+  };
+  const auto is_replaced = [&](const Root& root, const Root& backup) {
+    put_object(get_root_backup_key({backup.term, backup.version}), encode_object(backup));
+    return scheduler_.wait_for_future(tasks_.spawn(find_root_backups(first_.store, root)))->newer_root.has_value();
+  };
+  const Root claim = make_root(11, 2, {1});
+  EXPECT_FALSE(is_replaced(make_root(11, 1, {1, 1}), claim)) << "term 2 has not started";
+  put_object(get_log_key({2, 5}), "segment");
+  EXPECT_TRUE(is_replaced(make_root(11, 1, {1, 1}), claim));
+  EXPECT_TRUE(is_replaced(make_root(12, 2, {1, 1}), make_root(12, 2, {1}))) << "a claim with the name of the backup";
+  EXPECT_FALSE(is_replaced(make_root(13, 2, {1, 2}), make_root(12, 2, {1})));
+  EXPECT_TRUE(is_replaced(make_root(20, 1, {1, 1, 1, 1}), make_root(13, 2, {1, 2})));
 }
 
 TEST_F(RootTest, RolledBackRootIsFatal) {
