@@ -9,6 +9,7 @@ from harness.client import WAIT, get_error_code
 from harness.cluster import Cluster
 from harness.releases import start_released_primary
 from harness.repair import list_root_backups
+from harness.request_gate import start_request_gate
 from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import run_command, run_successfully
 from harness.waiting import wait_until
@@ -559,6 +560,32 @@ def test_successor_restores_lost_segments_from_the_log_nodes(cluster):
     successor.connect().write_to_store("ROW.PUT", "orders", "later", "paid")
     result = run_command(cluster, "export", position=position, retry_timeout="2s")
     assert result.stdout.count("in a lost segment") == 2, result.stderr
+    assert run_command(cluster, "inspect", verify=True).returncode == 0
+
+
+def test_successor_restores_the_last_segment_of_the_log_nodes(cluster):
+    """The store loses it after the candidate has read it, so the seal follows it."""
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(create_history="1h", checkpoint_interval="1h")
+    gate = start_request_gate(cluster)
+    options = {"store": format_store_url(gate.port), "failover_timeout": "1h", "checkpoint_interval": "1h"}
+    successor = cluster.start_follower(promotable=True, **options)
+    client = primary.connect()
+    client.write_to_store("TABLE.CREATE", "orders")
+    position = client.write_to_store("ROW.PUT", "orders", 1, "in a lost segment")
+    primary.kill()
+    [key] = (key for key in cluster.store.list_objects("log/") if b"lost segment" in cluster.store.get_object(key))
+
+    gate.hold_from("PUT", "/log/0000000001/")
+    promotion = successor.connect()
+    promotion.send("PROMOTE")
+    gate.wait_until_holding()
+    cluster.store.delete_object(key)
+    gate.release_requests()
+    assert promotion.receive() == "OK"
+    promotion.write_to_store("ROW.PUT", "orders", 2, "paid")
+    result = run_command(cluster, "export", position=position, retry_timeout="2s")
+    assert "in a lost segment" in result.stdout, result.stderr
     assert run_command(cluster, "inspect", verify=True).returncode == 0
 
 

@@ -44,7 +44,28 @@ Task<Status> store_segment(ObjectStore& store, JoinedSegment segment) {
   co_return Status();
 }
 
-Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, const Root& root) {
+// A switch without a quorum stores batches that no member has, so the members' last slot can be incomplete. `snapshot`
+// includes the whole slot.
+Task<Status> store_last_segment(ObjectStore& store, JoinedSegment segment, std::shared_ptr<const Snapshot> snapshot) {
+  SegmentHeader& header = segment.header;
+  const Position end_position = header.previous_position + segment.records.get_record_count();
+  const LogSlot next_slot{header.slot.term, header.slot.sequence + 1};
+  if (!header.ends_with_cut && end_position != snapshot->point.position) {
+    const Result<StoredObject> object = co_await store.get_object({get_log_key(next_slot), {}, Priority::kControl});
+    FSTORE_CO_RETURN_IF_ERROR(object);
+    const Result<Segment> next_segment = decode_segment(object->body);
+    if (!next_segment || next_segment->header.get_gap_start() != end_position) {
+      co_return make_error(ErrorCode::kNotFound, "object '{}' is missing, and the log nodes have only a part of it",
+                           get_log_key(header.slot));
+    }
+  }
+  // The members may lack a last batch without records.
+  header.ends_with_cut |= !snapshot->get_frozen_memtables(header.slot.sequence, next_slot.sequence).empty();
+  co_return co_await store_segment(store, std::move(segment));
+}
+
+Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, const Root& root,
+                              std::shared_ptr<const Snapshot> snapshot) {
   const LogGeneration& generation = root.generation;
   const Result<std::set<uint64_t>> sequences = co_await list_missing_sequences(
       store, {generation.term, std::max(generation.first_sequence, root.get_log_floor())});
@@ -72,15 +93,14 @@ Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, co
       segment->add_batch(*batch);
     }
   }
-  // A switch without a quorum stores batches that no member has, so only a cut proves that the last slot is complete.
-  if (segment && segment->header.ends_with_cut) co_return co_await store_segment(store, std::move(*segment));
+  if (segment) co_return co_await store_last_segment(store, std::move(*segment), std::move(snapshot));
   co_return Status();
 }
 
 }  // namespace
 
 Task<bool> restore_generation_segments(Replica replica, quorum::MemberLinks& links, Root root) {
-  const Status status = co_await restore_segments(replica.store, links, root);
+  const Status status = co_await restore_segments(replica.store, links, root, replica.engine.get_snapshot());
   if (!status) replica.errors.report_error("restoring lost segments from the log nodes", status.error());
   co_return status.has_value();
 }
