@@ -25,8 +25,9 @@ the root changed.
   `fstore history` listed them too, which an independent tester (a model) found. It now omits the oldest checkpoints whose first segments are deleted, for two GETs each
   (`test_history_lists_no_deleted_position_after_an_interrupted_keep`).
   The same holds for expired checkpoints if the window is raised before any primary has stored a root.
-- The spared gap is capped at the new window, or a window of seconds would free nothing. With a window below 5 minutes, a concurrent thinning can thus make
-  the states of that one window unreadable (`test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs`, an expected failure).
+- The spared gap is capped at the new window, or a window of seconds would free nothing. With a window below 5 minutes, a concurrent thinning could thus make
+  the states of that one window unreadable. But thinning joins only checkpoints within one interval of each other, which takes an import. The collector now also spares those that are that close to the window's second checkpoint.
+  That delays their deletion by at most the new window, and only after imports (`test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs`, `ShortWindowSparesThePredecessorOfAStartThatMayBeThinned`).
 - The tool does not know the nodes' `--retention`, and waits 1 s. A snapshot of an earlier checkpoint can be refused a page.
 
 **Tests.** `HistoryTest.FullStoreRefusesWritesAndKeepsTheHistory`, `HistoryOnFullStoreTest` and `tests/integration/test_history_window.py`. They replace the

@@ -262,7 +262,6 @@ def test_shorter_window_does_not_depose_a_candidate_that_has_just_claimed_its_te
 
 @pytest.mark.page_store
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="--keep deletes the kept checkpoint on which a root update in flight makes the window depend")
 def test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs(cluster, tmp_path):
     window_s = 10
 

@@ -125,8 +125,15 @@ uint64_t HistoryPolicy::find_start_after_thinning(const DatabaseHistory& history
   // The widest gap that ends inside the window. It is capped at the window, so that one of seconds also frees space.
   const uint64_t stored_interval_ms = HistoryPolicy(stored_window_ms, now_ms_).interval_ms_;
   const uint64_t gap_ms = std::clamp(stored_interval_ms, window_ms_ / kMinGapsPerAge, window_ms_);
+  // Thinning joins only checkpoints that are close to each other, such as those of imports. They are spared until the
+  // next one has left the window.
+  const auto next = std::ranges::find_if(history.checkpoints, [&](const KeptCheckpoint& kept) {
+    return !kept.is_retired() && kept.checkpoint.id > start_id;
+  });
   const auto first = std::ranges::find_if(history.checkpoints, [&](const KeptCheckpoint& kept) {
-    return !kept.is_retired() && get_age_ms(kept) < window_ms_ + gap_ms;
+    const bool is_close_to_next =
+        next != history.checkpoints.end() && get_distance(next->time_ms, kept.time_ms) <= stored_interval_ms;
+    return !kept.is_retired() && (get_age_ms(kept) < window_ms_ + gap_ms || is_close_to_next);
   });
   return first != history.checkpoints.end() ? std::min(first->checkpoint.id, start_id) : start_id;
 }

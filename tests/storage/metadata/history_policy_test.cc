@@ -117,5 +117,19 @@ TEST_F(HistoryPolicyTest, ClockThatWasAheadDoesNotStopExpiry) {
   EXPECT_GT(kept_.front().checkpoint.id, checkpoint_id);
 }
 
+TEST_F(HistoryPolicyTest, ShortWindowSparesThePredecessorOfAStartThatMayBeThinned) {
+  const auto find_start = [&](uint64_t first_age_ms) {
+    kept_.clear();
+    for (const uint64_t age_ms : {first_age_ms, kMinuteMs, uint64_t{1000}}) {
+      root_.checkpoint.id = root_.catalog_checkpoint_id = kept_.size() + 1;
+      kept_.push_back(root_.make_kept_checkpoint(now_ms_ - age_ms, make_pack_id(1, 0)));
+    }
+    const HistoryPolicy policy(10'000, now_ms_);
+    return policy.find_start_after_thinning(root_.history, policy.find_window_start(root_.history, UINT64_MAX), kDayMs);
+  };
+  EXPECT_EQ(find_start(4 * kMinuteMs), 1);
+  EXPECT_EQ(find_start(6 * kMinuteMs), 2);
+}
+
 }  // namespace
 }  // namespace fstore
