@@ -15,6 +15,17 @@ directory checksum, and replaces a pack that differs.
 
 **Cost.** Import ids jump by 4,194,304 at such an event. The copier sends one more listing for each import, and one small GET for each pack that it keeps.
 
-**Limit.** A rollback of the store adds no origin, so ids can still repeat after it. Ids that follow the clock, as positions do, would have only one value a second in 31 bits.
+**After a rollback.** That adds no origin, so ids repeated, and `--commit` of an old id committed another job's import. After term 1, a lease's id is now at least the seconds since 2026 plus the start of the origins' range.
+The time is the log's, which is the earlier of the primary's and the store's. A value above 2^30 is ignored, so no clock exhausts the ids. Exports follow the same rule, which lets a purge pass the ids of discarded imports with one lease.
+
+| Option | Verdict |
+| --- | --- |
+| A random jump in each term | It only makes a collision unlikely, and a purge would have to issue every skipped id. |
+| A check value in the printed id | It changes the output of `--stage`, and leaves the reused pack names. |
+| **One id a second** | Chosen. 31 bits allow no finer clock. |
+
+**Cost.** The ids of tables that are created after such a lease take 7 bytes in a log record, instead of 4.
+
+**Limit.** Ids run ahead of the clock if leases begin faster than once a second, or after both clocks were ahead. A rollback before the clock has caught up can still repeat one.
 
 **Tests.** In `tests/faults/test_reused_names.py`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 import pytest
 
@@ -175,7 +176,6 @@ def test_promoted_standby_does_not_issue_the_import_ids_of_its_source(cluster, s
     assert int(run_successfully(standby, "import", path, stage=True)) > max(lost_ids)
 
 
-@pytest.mark.xfail(reason="no object shows that the store was rolled back, so the next primary skips no import ids")
 def test_rolled_back_store_does_not_issue_an_import_id_again(cluster, tmp_path):
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("products:", [5]))
     primary = cluster.start_primary()
@@ -185,8 +185,11 @@ def test_rolled_back_store_does_not_issue_an_import_id_again(cluster, tmp_path):
     lost_id = run_successfully(cluster, "import", path, stage=True)
     assert primary.stop() == 0
     replace_objects(cluster, objects)
-    restart_primary(primary)
+    time.sleep(2.2)  # Import ids count seconds, and the primary can take its clock for up to 1.1 s ahead.
+    client = restart_primary(primary)
     assert run_successfully(cluster, "import", path, stage=True) != lost_id
+    assert run_command(cluster, "import", replace=True, commit=lost_id.strip()).returncode == 1
+    assert read_tables(client) == {}
 
 
 def test_copy_from_before_a_switch_refuses_later_tokens(cluster, standby):

@@ -13,7 +13,7 @@ from harness.waiting import wait_until
 
 Tables = dict[bytes, dict[bytes, bytes]]
 
-IMPORTED_PACK_PREFIX = "packs/2147"
+IMPORTED_PACK_PREFIX = "packs/2"  # 2^31 plus the id of the import, which can count the seconds since 2026.
 SHORT_RETENTION: dict[str, object] = {"retention": "400ms", "snapshot_timeout": "200ms", "checkpoint_interval": "50ms"}
 
 

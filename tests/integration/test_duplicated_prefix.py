@@ -17,7 +17,6 @@ from harness.transfer import (
     replace_objects,
     run_command,
     run_successfully,
-    write_shuffled_file,
     write_tables,
 )
 from harness.waiting import wait_until
@@ -220,17 +219,19 @@ def test_disk_cache_is_not_warm_with_the_packs_of_a_store_that_was_rolled_back(c
     objects = read_objects(cluster)
     follower = cluster.start_follower(cache_dir=tmp_path / "cache", disk_cache="64MiB", memory_cache="1MiB")
 
-    def import_value(value):
-        run_successfully(cluster, "import", write_shuffled_file(tmp_path / "rows.jsonl", {b"t": {b"key": value}}))
-        position = primary.get_info()["applied_position"]
+    def write_value(value):
+        """Both histories store it in the first pack of term 2."""
+        primary.wait_until_primary()
+        position = write_tables(primary.connect(), {b"t": {b"key": value}})
         primary.wait_for_checkpoint(position)
         return position
 
-    follower.wait_for_checkpoint(import_value(b"old"))
+    primary.restart()
+    follower.wait_for_checkpoint(write_value(b"old"))
     wait_until(lambda: b"keyold" in (tmp_path / "cache/fstore-cache.packs").read_bytes(), "the disk has the pack")
     assert follower.stop() == 0
     roll_back(cluster, primary, objects)
-    import_value(b"new")
+    write_value(b"new")
     follower.restart()
     follower.wait_for_info(warm=1, cache_coverage_percent=100)
     assert follower.connect().read_latest("ROW.GET", "t", "key") == b"new"

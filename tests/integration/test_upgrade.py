@@ -239,7 +239,7 @@ def test_running_programs_of_an_older_release_stop_when_the_format_is_raised(
     exporter = start_command(cluster, "export", output=tmp_path / "pipe", threads=1)
     with (tmp_path / "pipe").open() as pipe:
         exported_text = pipe.readline()
-        cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "packs/2147"})
+        cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "packs/2"})
         importer = start_command(cluster, "import", write_shuffled_file(tmp_path / "input", {b"old": {b"k": b"v"}}))
         cluster.page_store.wait_for_injections(1)
         follower.pause()

@@ -39,16 +39,15 @@ Status skip_lease_ids(DatabaseClient& database, LeaseId last_id) {
   const Result<Root> root = database.read_root();
   FSTORE_RETURN_IF_ERROR(root);
   if (has_issued_lease(*root, last_id)) return {};
-  const TableId next_table_id = std::max(root->checkpoint.point.next_table_id, root->get_min_table_id());
-  if (last_id > next_table_id / kImportTableCount + kMaxSkippedIdCount) {
-    return make_error(ErrorCode::kPreconditionFailed,
-                      "the store has packs of import {}, which this database has not begun; delete them", last_id);
-  }
   for (Result<LeaseId> id = 0; *id < last_id;) {
     id = skip_lease_id(database);
     if (!id) {
       return make_error(id.error().code, "releasing the packs of import {}, which this database has not begun: {}",
                         last_id, id.error().message);
+    }
+    if (last_id > *id + kMaxSkippedIdCount) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "the store has packs of import {}, which this database has not begun; delete them", last_id);
     }
   }
   return database.retry_request([&] {

@@ -8,7 +8,11 @@ namespace {
 using Action = LeaseRequest::Action;
 using State = Lease::State;
 
-Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table_id) {
+constexpr uint64_t kLeaseEpochMs = 1'767'225'600'000;  // 2026-01-01.
+// A clock that is decades ahead must not exhaust the ids.
+constexpr uint64_t kMaxClockLeaseId = kMaxLeaseId / 2;
+
+Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table_id, TableId min_id) {
   if (const uint64_t nonce = lease.renewal_count >> kLeaseNonceShift; nonce != 0) {
     for (auto [id, earlier] : leases) {
       if (earlier.renewal_count >> kLeaseNonceShift != nonce) continue;
@@ -16,7 +20,7 @@ Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table
       return earlier;
     }
   }
-  const TableId block_index = (next_table_id + kImportTableCount - 1) / kImportTableCount;
+  const TableId block_index = std::max(min_id, (next_table_id + kImportTableCount - 1) / kImportTableCount);
   size_t lease_count = leases.size();
   // A committed import keeps its lease only as a record, which must not prevent a backup.
   if (lease.state == State::kExporting) {
@@ -34,9 +38,15 @@ Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table
 
 }  // namespace
 
-Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id) {
+LeaseId compute_min_lease_id(TableId min_table_id, uint64_t time_ms) {
+  const uint64_t id = min_table_id / kImportTableCount + (time_ms - std::min(time_ms, kLeaseEpochMs)) / 1000;
+  return id <= kMaxClockLeaseId ? static_cast<LeaseId>(id) : 0;
+}
+
+Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id,
+                                    LeaseId min_id) {
   const Lease& expected = request.lease;
-  if (request.action == Action::kBegin) return begin_lease(expected, leases, next_table_id);
+  if (request.action == Action::kBegin) return begin_lease(expected, leases, next_table_id, min_id);
 
   const auto entry = leases.find(expected.id);
   Lease lease = entry != leases.end() ? entry->second : Lease{};

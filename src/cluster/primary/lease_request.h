@@ -36,7 +36,13 @@ struct PrefixDropRequest {
   static void visit_fields(auto& self, auto& archive) { archive(self.kept_import, self.allows_multiple_tenants); }
 };
 
-// Returns the lease after the request, or the reason for a conflict. A new lease advances `next_table_id`.
-Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id);
+// No object shows that the store was rolled back, so after term 1 the ids of leases follow the clock, by one a second.
+// `min_table_id` is that of the root, and `time_ms` a Unix time.
+LeaseId compute_min_lease_id(TableId min_table_id, uint64_t time_ms);
+
+// Returns the lease after the request, or the reason for a conflict. A new lease has at least `min_id`, and advances
+// `next_table_id`.
+Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id,
+                                    LeaseId min_id = 0);
 
 }  // namespace fstore

@@ -119,6 +119,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   const TableId min_table_id = replica.roots.get_newest_root()->get_min_table_id();
   schema_ = {snapshot->names, std::max(snapshot->point.next_table_id, min_table_id), snapshot->leases};
+  if (replica.roots.get_own_first_slot().term > 1) schema_.min_table_id = min_table_id;
   if (snapshot->point.position > snapshot->checkpoint.point.position) {
     uncheckpointed_.emplace_back(snapshot->point.position,
                                  overlay_shares_.reserve_unowned(snapshot->get_overlay_bytes()));

@@ -197,7 +197,8 @@ void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
 
 void TransactionValidator::change_lease(const LeaseRequest& request) {
   Schema& schema = resolved_.schema;
-  const Result<Lease> lease = resolve_lease_request(request, *schema.leases, schema.next_table_id);
+  const LeaseId min_id = schema.min_table_id ? compute_min_lease_id(*schema.min_table_id, get_time().log_time_ms) : 0;
+  const Result<Lease> lease = resolve_lease_request(request, *schema.leases, schema.next_table_id, min_id);
   if (!lease) return set_failure(Outcome::kLeaseConflict, lease.error().message);
   if (request.action == LeaseRequest::Action::kBegin) resolved_.result.new_lease = lease->id;
   change_schema({.type = OperationType::kSetLease,

@@ -20,7 +20,8 @@ struct Schema {
   TableNames names;
   TableId next_table_id = 0;
   std::shared_ptr<const Leases> leases;
-  WriteTime time;  // For the next validation.
+  WriteTime time;                       // For the next validation.
+  std::optional<TableId> min_table_id;  // For compute_min_lease_id(). Not set in term 1.
 };
 
 // A valid transaction. The record points into the transaction and into `buffers`.
