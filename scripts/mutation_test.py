@@ -357,7 +357,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-indeterminate-timeout": [
         Edit(WRITES, TRANSMITTED_CONDITION, f"({TRANSMITTED_CONDITION}) && failure != Failure::kTimeout")
     ],
-    "router-indeterminate-term": [Edit(WRITES, "(upstream_term_ >= context_.directory.get_term() || ", "(true || ")],
+    "router-indeterminate-term": [Edit(WRITES, "(upstream_term_ >= context_.directory.get_term())", "(true)")],
     "router-no-overtaking": [Edit(WRITES, "indeterminate_term_ = upstream_term_;", "")],
     "router-write-term": [Edit(WRITES, "std::to_string(upstream_term_)", '"0"')],
     # A reply's age counts from its reception, so the node's staleness and the wait in the router add up.

@@ -47,6 +47,25 @@ def test_planned_switchover_loses_no_value_of_getdel(cluster, trigger):
     assert lost_count == 0
 
 
+@pytest.mark.parametrize("target", ["node", "router"])
+def test_stopping_primary_waits_for_a_steady_receiver_of_values(cluster, target):
+    """Beyond what the router and the sockets hold, the client needs over 2 s."""
+    keys, value = [f"job{index}" for index in range(60)], bytes(MIB)
+    primary = cluster.start_primary(memory_cache="4GiB")
+    writer = primary.connect()
+    assert {writer.call("SET", key, value) for key in keys} == {"OK"}
+    client = (primary if target == "node" else start_router(cluster, client_buffer_limit="16MiB")).connect()
+    client.socket.sendall(b"".join(encode_command(["GETDEL", key]) for key in keys))
+    wait_until(lambda: writer.call("EXISTS", *keys) < len(keys), "a write commits")
+    deleted_count = len(keys) - writer.call("EXISTS", *keys)
+    primary.send_signal(signal.SIGTERM)
+    for _ in range(deleted_count):
+        assert client.receive() == value
+        time.sleep(0.1)
+    client.close()
+    assert primary.wait_for_exit() == 0
+
+
 def test_primary_does_not_evict_the_stream_of_a_steady_receiver(cluster):
     """The router needs no further reply until its client has received the first, which takes over 5 s."""
     keys, value = ["job1", "job2", "job3"], bytes(16 * MIB)

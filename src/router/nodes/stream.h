@@ -41,6 +41,8 @@ class Stream {
   [[nodiscard]] virtual size_t get_untransmitted_bytes() const { return get_unsent_bytes(); }
   // True while the socket has sent bytes that the peer has not acknowledged.
   [[nodiscard]] virtual bool has_unacknowledged_bytes() const { return false; }
+  // True while bytes of the peer wait in the socket.
+  [[nodiscard]] virtual bool has_unreceived_bytes() const { return false; }
   // While `is_receiving` is false, bytes stay in the socket, and the peer's sends eventually block.
   virtual void set_receiving(bool is_receiving) = 0;
   // Sends the end of the stream. Requires that no bytes are unsent.

@@ -78,6 +78,10 @@ bool Upstream::is_draining() const { return link_.is_draining(); }
 
 bool Upstream::has_received_noauth() const { return has_received_noauth_ || is_error(incomplete_reply_, "NOAUTH"); }
 
+bool Upstream::is_receiving_replies() const {
+  return !scanner_.is_complete() || receive_time_ > pool_.get_time() - kMinStallDuration;
+}
+
 bool Upstream::has_low_latency(const Attempt& attempt) const {
   return !was_held_back_ && pool_.get_time() - attempt.send_time <= kMaxTransitDelay + node_.round_trip_time;
 }

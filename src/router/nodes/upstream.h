@@ -62,6 +62,8 @@ class Upstream {
   [[nodiscard]] bool has_login() const { return handle_ != kAnonymousHandle; }
   // True if a reply may have aged on the node while the router gave it no window.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
+  // True inside a reply, and shortly after one.
+  [[nodiscard]] bool is_receiving_replies() const;
   // For the reply to `attempt`, when it is received. True if it has followed its request within kMaxTransitDelay.
   [[nodiscard]] bool has_low_latency(const Attempt& attempt) const;
   // True if replies have arrived without a gap since `attempt` was sent, and the socket has no backlog. They may still

@@ -39,6 +39,11 @@ bool SocketStream::has_unacknowledged_bytes() const {
   return ioctl(socket_.get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
 }
 
+bool SocketStream::has_unreceived_bytes() const {
+  int byte_count = 0;
+  return ioctl(socket_.get_descriptor(), SIOCINQ, &byte_count) == 0 && byte_count > 0;
+}
+
 void SocketStream::set_receiving(bool is_receiving) {
   if (std::exchange(is_receiving_, is_receiving) != is_receiving) update_events();
 }

@@ -20,6 +20,7 @@ class SocketStream final : public Stream, private EventLoop::Watcher {
   [[nodiscard]] size_t get_unsent_bytes() const override { return unsent_.size() - sent_count_; }
   [[nodiscard]] size_t get_untransmitted_bytes() const override;
   [[nodiscard]] bool has_unacknowledged_bytes() const override;
+  [[nodiscard]] bool has_unreceived_bytes() const override;
   void set_receiving(bool is_receiving) override;
   void close_output() override { socket_.close_output(); }
   [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }

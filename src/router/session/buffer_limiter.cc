@@ -100,14 +100,14 @@ void BufferLimiter::grant_shares(TimePoint now) {
 void BufferLimiter::reclaim_memory(TimePoint now) {
   for (auto entry = large_clients_.begin(); entry != large_clients_.end() && is_exceeded();) {
     Client& client = *entry++;
-    if (client.transferred_bytes_ >= kMinProgressBytes) {
+    if (client.transferred_bytes_ >= kMinProgressBytes || client.report_blocked_sender()) {
       client.transferred_bytes_ = 0;
       client.progress_time_ = now;
     }
     if (now - client.progress_time_ < kStallTimeout) continue;
     if (client.is_waiting_for_client()) {
       client.evict_client();
-    } else if (can_grow(client)) {
+    } else if (can_grow(client) && !client.has_write_backlog()) {
       set_byte_count(client, client.byte_count_, true, now);  // A long WAIT must not keep the turn.
     }
   }

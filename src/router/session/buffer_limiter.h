@@ -22,6 +22,11 @@ class BufferLimiter {
     virtual void schedule_advance() = 0;
     // True if its bytes are released only once the peer sends or receives more.
     [[nodiscard]] virtual bool is_waiting_for_client() const = 0;
+    // True if it would keep many bytes after passing on its turn, although it works them off without a long wait.
+    [[nodiscard]] virtual bool has_write_backlog() const = 0;
+    // Called periodically above the limit. If the peer may be blocked in sending because can_grow() is false, it
+    // receives nothing either, which is no stall. The client then tells that to the nodes, and returns true.
+    virtual bool report_blocked_sender() = 0;
     // True if a write's values are on their way to the peer. Unlike those of a read, it may never get them again.
     [[nodiscard]] virtual bool has_written_values() const = 0;
     // Closes the connection, which sets its bytes to 0.

@@ -12,6 +12,8 @@ constexpr size_t kMaxWriteBytes = 16 * kMiB;
 
 constexpr size_t kTypicalReadBytes = 64;
 constexpr size_t kMaxUnparsedBytes = 256 * kKiB;
+// A client that has taken more than the sockets can buffer is reading, so it is not blocked in sending.
+constexpr size_t kMaxSocketBufferBytes = 16 * kMiB;
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
 constexpr Duration kLingerTimeout = 1s;
@@ -88,6 +90,7 @@ void ClientSession::advance() {
   const size_t output_bytes = unsent_bytes_ + pipeline.flush_output(*stream_);
   unsent_bytes_ = stream_->get_unsent_bytes();
   BufferLimiter::record_transfer(*this, output_bytes - unsent_bytes_);
+  backlog_sent_bytes_ = has_input_backlog() ? backlog_sent_bytes_ + output_bytes - unsent_bytes_ : 0;
   dispatcher_.visit_upstreams([&](Upstream& upstream) { upstream.report_progress(output_bytes - unsent_bytes_); });
 
   const bool has_more_requests = !dispatcher_.is_closing() && !(is_input_closed_ && is_input_incomplete_);
@@ -156,6 +159,10 @@ bool ClientSession::is_small_write(const Request& request, size_t byte_count) co
          dispatcher_.get_memory_bytes() + byte_count <= kMaxBytesWithoutTurn && !dispatcher_.may_return_values(request);
 }
 
+bool ClientSession::has_input_backlog() const {
+  return !is_input_incomplete_ && input_.get_bytes().size() > 2 * kMaxUnparsedBytes;
+}
+
 bool ClientSession::has_capacity() const {
   const bool has_writes = dispatcher_.has_writes();
   if (context.buffers.is_exceeded() && !BufferLimiter::is_small(*this)) {
@@ -177,8 +184,11 @@ bool ClientSession::needs_input() const {
   // The end of the input, which shortens a long wait, can be behind the backlog too.
   const bool is_wait_long =
       !pipeline.is_empty() && pipeline.get_requests().front()->is_wait_long && !context.buffers.is_exceeded();
+  // A backlog keeps the turn, so it has to end.
+  const bool may_be_blocked =
+      unsent_bytes_ > 0 && (backlog_sent_bytes_ <= kMaxSocketBufferBytes || !context.buffers.is_exceeded());
   return dispatcher_.is_authenticated() &&
-         input_.get_bytes().size() < (unsent_bytes_ > 0 || is_wait_long ? kMaxRequestBytes : kMaxUnparsedBytes);
+         input_.get_bytes().size() < (may_be_blocked || is_wait_long ? kMaxRequestBytes : kMaxUnparsedBytes);
 }
 
 void ClientSession::update_flow_control() {
@@ -186,7 +196,8 @@ void ClientSession::update_flow_control() {
   dispatcher_.visit_upstreams([&](const Upstream& upstream) { upstream_bytes += upstream.get_buffered_bytes(); });
   const size_t pipeline_bytes = pipeline.get_memory_bytes() + upstream_bytes;
   const uint64_t first_sequence = pipeline.get_first_sequence();
-  const bool has_finished_request = unsent_bytes_ == 0 &&
+  // If each client passed on its turn with a backlog, their backlogs would add up without a bound.
+  const bool has_finished_request = unsent_bytes_ == 0 && !has_input_backlog() &&
                                     std::exchange(accounted_sequence_, first_sequence) != first_sequence &&
                                     !dispatcher_.is_in_transaction();
   has_written_values_ = dispatcher_.expects_written_values() || (has_written_values_ && unsent_bytes_ > 0);
@@ -220,6 +231,12 @@ bool ClientSession::has_output_backlog() const {
 
 bool ClientSession::is_waiting_for_client() const {
   return unsent_bytes_ > 0 || (pipeline.is_empty() && is_input_incomplete_ && context.buffers.can_grow(*this));
+}
+
+bool ClientSession::report_blocked_sender() {
+  if (unsent_bytes_ == 0 || context.buffers.can_grow(*this) || !stream_->has_unreceived_bytes()) return false;
+  dispatcher_.visit_upstreams([](Upstream& upstream) { upstream.report_progress(kMiB); });
+  return true;
 }
 
 void ClientSession::evict_client() {

@@ -46,6 +46,8 @@ class ClientSession final : public SessionState, private Stream::Handler {
   [[nodiscard]] bool has_output_backlog() const override;
   [[nodiscard]] bool is_waiting_for_client() const override;
   [[nodiscard]] bool has_written_values() const override { return has_written_values_; }
+  [[nodiscard]] bool has_write_backlog() const override { return has_input_backlog() && dispatcher_.has_writes(); }
+  bool report_blocked_sender() override;
   void evict_client() override;
 
   // Returns true if it has started any.
@@ -54,6 +56,8 @@ class ClientSession final : public SessionState, private Stream::Handler {
   bool start_next_request();
   void answer_queued_commands();
   [[nodiscard]] bool is_discarding_input() const { return is_input_closed_ || dispatcher_.is_closing(); }
+  // True if the session has received far ahead of the requests that it has started.
+  [[nodiscard]] bool has_input_backlog() const;
   [[nodiscard]] bool has_capacity() const;
   [[nodiscard]] bool is_small_write(const Request& request, size_t byte_count) const;
   [[nodiscard]] bool needs_input() const;
@@ -70,6 +74,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   uint64_t anonymous_offset_ = 0;      // The stream offset at which the session was last authenticated.
   uint64_t accounted_sequence_ = 0;    // The first request when the BufferLimiter last saw no unsent output.
   size_t unsent_bytes_ = 0;            // Of the stream, when it was last asked.
+  size_t backlog_sent_bytes_ = 0;      // Since has_input_backlog() was last false.
   bool is_input_incomplete_ = true;    // The input has no complete request.
   bool is_next_request_held_ = false;  // It waits until the pipeline is empty.
   bool needs_turn_ = false;            // The next request starts only if BufferLimiter::can_grow().

@@ -71,7 +71,8 @@ std::optional<std::string_view> WriteForwarder::check_waiting_write(RoutedReques
   if (context_.is_stopping) return kStoppingReply;
   // The primary would count the timeout of each write that is queued behind a read from the start.
   if (request.arrival_time < timeout_time_) return "-UNAVAILABLE an earlier write of this pipeline has timed out\r\n";
-  if (sent_count_ > 0 && upstream_->was_held_back()) return std::nullopt;  // It waits for the client.
+  // It waits for earlier replies that are on their way.
+  if (sent_count_ > 0 && (upstream_->was_held_back() || is_superseded_)) return std::nullopt;
   const Backend* primary = context_.directory.get_primary();
   if (!outage_start_time_) {
     outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
@@ -96,6 +97,7 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
     upstream_ = &context_.upstreams.acquire_upstream({session_.routed_id, session_.account.get(), session_.protocol},
                                                      *primary, *this);
   upstream_term_ = primary->report.term;
+  is_superseded_ = false;
   // Every write that is sent to a paused primary becomes indeterminate.
   if (context_.get_time() - primary->receive_time > kSuspiciousSilence + primary->round_trip_time) {
     context_.directory.suspect_silence(*primary, context_.get_time());
@@ -216,8 +218,7 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
   const bool has_lost_store = node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout;
   if (is_outage_over_limit || (idle_time > kPrimaryTimeout && has_lost_store)) {
     handle_failure(upstream, Failure::kTimeout);
-  } else if (upstream.was_held_back() && upstream_term_ < context_.directory.get_term() &&
-             idle_time >= kSupersessionDelay) {
+  } else if (is_superseded_ && idle_time >= kSupersessionDelay) {
     resolve_attempts(upstream, Failure::kSuperseded);
   } else if (idle_time > write_timeout) {
     handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
@@ -226,9 +227,12 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
 
 void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kEjected && upstream.was_connected()) return;
-  // The replies of a stream that was held back may be waiting for its window, so handle_delay() measures its silence.
-  if (failure == Failure::kSuperseded && (upstream_term_ >= context_.directory.get_term() || upstream.was_held_back()))
-    return;
+  if (failure == Failure::kSuperseded) {
+    if (upstream_term_ >= context_.directory.get_term()) return;
+    // Its replies may be waiting for its window or still be arriving, so handle_delay() measures its silence.
+    is_superseded_ = upstream.was_held_back() || upstream.is_receiving_replies();
+    if (is_superseded_) return;
+  }
   resolve_attempts(upstream, failure);
 }
 

@@ -57,7 +57,8 @@ class WriteForwarder final : private Upstream::Owner {
   uint64_t next_sequence_ = 0;             // No earlier write is unsent.
   size_t sent_count_ = 0;
   size_t refused_count_ = 0;
-  size_t header_bytes_ = 0;  // What `upstream_` keeps of a reply that is forwarded in parts, for receive_reply().
+  size_t header_bytes_ = 0;     // What `upstream_` keeps of a reply that is forwarded in parts, for receive_reply().
+  bool is_superseded_ = false;  // `upstream_term_` has ended, but the replies of `upstream_` may still arrive.
   bool is_order_lost_ = false;
 };
 

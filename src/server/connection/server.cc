@@ -4,6 +4,7 @@ namespace fstore {
 namespace {
 
 constexpr Duration kDrainCheckInterval = 2ms;
+constexpr Duration kValueStallTimeout = 5s;
 // Opening and closing a connection takes about half of this, so a flood of them gets a third of the readers' spare
 // time.
 constexpr Duration kIdleTimePerAccept = 100us;
@@ -42,11 +43,15 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
   tasks_.spawn(supervise_readers());
 }
 
-Task<> Server::drain(TimePoint deadline) {
+Task<> Server::drain(TimePoint deadline, TimePoint value_deadline) {
   tasks_.cancel_all();
   listener_->stop_listening();
   balancer_.drain_connections();
-  while (balancer_.get_connection_count() > 0 && get_current_time() < deadline) co_await sleep_for(kDrainCheckInterval);
+  const auto get_end_time = [&] {
+    return std::max(deadline, std::min(context_.value_transfer_time.load() + kValueStallTimeout, value_deadline));
+  };
+  while (balancer_.get_connection_count() > 0 && get_current_time() < get_end_time())
+    co_await sleep_for(kDrainCheckInterval);
 }
 
 // Runs on the control loop, so that reader loops need no timer.

@@ -27,7 +27,8 @@ class Server {
          const ServerOptions& options);
 
   // On the control loop. Stops accepting, and completes once every connection has got its replies, or at `deadline`.
-  Task<> drain(TimePoint deadline);
+  // It continues until `value_deadline` while clients keep receiving the values of their writes.
+  Task<> drain(TimePoint deadline, TimePoint value_deadline = kDistantPast);
 
   SessionContext& get_context() { return context_; }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kReplyFlushTimeout = 2s;
 // Below the 30 s after which systemd and Kubernetes kill the process.
 constexpr Duration kHandoverTimeout = 20s;
+constexpr Duration kValueFlushTimeout = 25s;
 // A load balancer opens connections to a node until its checks of /readyz have failed.
 constexpr Duration kLoadBalancerDelay = 2s;
 constexpr Duration kRolePollInterval = 10ms;
@@ -171,6 +172,7 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   const TimePoint handover_deadline = get_current_time() + kHandoverTimeout;
   const Future<Status> handover = requested_period == 0s ? make_ready_future(Status()) : node_->hand_over_packs();
   const TimePoint end_time = get_current_time() + period;
+  const TimePoint value_deadline = get_current_time() + kValueFlushTimeout;
   const TimePoint removal_time = get_current_time() + kLoadBalancerDelay;
   std::ignore = co_await node_->drain();
   // Without a successor, writes fail until the node has restarted. A primary therefore waits only for its removal
@@ -185,7 +187,7 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   if (period > 0s && keeps_serving())
     spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));
   while (keeps_serving()) co_await sleep_for(kRolePollInterval);
-  co_await server_->drain(get_current_time() + kReplyFlushTimeout);
+  co_await server_->drain(get_current_time() + kReplyFlushTimeout, value_deadline);
   finished.set_value({});
 }
 

@@ -112,7 +112,10 @@ bool LinkSession::receive_frame(const Frame& frame) {
       }
       return true;
     case FrameType::kProgress:
-      if (Stream* stream = find_stream()) stream->record_progress(frame.number);
+      if (Stream* stream = find_stream()) {
+        stream->record_progress(frame.number);
+        stream->session.record_transfer();
+      }
       return true;
     case FrameType::kOpen:
       if (entry != streams_.end()) return false;

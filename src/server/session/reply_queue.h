@@ -25,6 +25,7 @@ class ReplyQueue {
   // The tail ends with a write's reply of `byte_count`, whose old values `memory` covers in the pool for conditions. If
   // the queue is full, that is held until they are sent, which also delays the client's further writes that need it.
   void take_old_value_memory(MemoryReservation& memory, size_t byte_count);
+  [[nodiscard]] bool has_old_values() const { return old_value_memory_ != nullptr; }
   [[nodiscard]] MemoryUsage get_old_value_usage() const {
     return old_value_memory_ ? old_value_memory_->get_usage() : MemoryUsage();
   }

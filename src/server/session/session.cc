@@ -157,6 +157,7 @@ void Session::close_input() {
 }
 
 void Session::consume_output(size_t byte_count) {
+  if (byte_count > 0) record_transfer();
   replies_.consume_front(byte_count);
   bytes_sent_over_limit_ = is_over_memory_limit() ? bytes_sent_over_limit_ + byte_count : 0;
   if (blocker_ == Blocker::kCapacity && !is_at_capacity()) capacity_changed_.notify_all();
@@ -174,8 +175,9 @@ MemoryUsage Session::get_memory_usage() const {
 }
 
 bool Session::is_waiting_for_client() const {
-  return replies_.get_byte_count() > 0 ||
-         (blocker_ == Blocker::kNone && !is_growing_input_ && !executor_.has_pending_writes());
+  // A client that sends its whole pipeline first receives nothing while the node does not take its input.
+  return !is_growing_input_ &&
+         (replies_.get_byte_count() > 0 || (blocker_ == Blocker::kNone && !executor_.has_pending_writes()));
 }
 
 void Session::release_backlog_memory(TimePoint now) {

@@ -57,6 +57,11 @@ class Session {
   [[nodiscard]] std::string_view get_output() const { return replies_.get_front(); }
   // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
   void consume_output(size_t byte_count);
+  // The client has received bytes, from the node or from its router.
+  void record_transfer() {
+    if (replies_.has_old_values()) [[unlikely]]
+      worker_.context.value_transfer_time = worker_.executor.get_time();
+  }
   // The socket took fewer bytes than it was offered.
   void record_blocked_send() { admission_.get_detector().record_blocked_send(requests_.get_byte_count()); }
 

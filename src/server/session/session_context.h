@@ -31,6 +31,8 @@ struct SessionContext : ServerState {
 
   const SessionOptions options;
   std::atomic<ClientId> next_client_id = 1;
+  // When a client last received bytes while the values of its writes were queued. A stopping node waits for those.
+  std::atomic<TimePoint> value_transfer_time = kDistantPast;
   ClientRegistry clients;
   SlowLog slow_log;
   ScanCursors scan_cursors;

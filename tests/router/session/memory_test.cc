@@ -1,4 +1,5 @@
 #include "router/session/router_fixture.h"
+#include "runtime/client/resp.h"
 
 namespace fstore::router {
 namespace {
@@ -138,6 +139,25 @@ TEST_F(RouterMemoryTest, ManyValuesOfWritesReachTheirSlowReceivers) {
   run_for(0s);
   EXPECT_EQ(std::ranges::count(clients, reply, &Peer::input), clients.size());
   EXPECT_TRUE(std::ranges::all_of(clients, &Peer::is_open));
+}
+
+TEST_F(RouterMemoryTest, ClientsThatSendAWholePipelineBeforeTheyReadAllFinish) {
+  constexpr size_t kWriteCount = 120;
+  const std::string value(100'000, 'v');
+  const std::string value_reply = fmt::format("${}\r\n{}\r\n", value.size(), value);
+  std::string requests;
+  for (size_t count = 0; count < kWriteCount; ++count) client::append_command(requests, {"GETSET", "k", value});
+  on_request_ = [&](const Forwarded& write) { write.connection->peer->send_bytes(call_header_ + value_reply); };
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 8) {
+    clients.emplace_back(connect_client())->set_reading(false);
+    clients.back()->send_bytes(requests);
+  }
+  for (size_t round = 0; round < 2 * clients.size(); ++round) {
+    run_for(2s);
+    for (const auto& client : clients) client->set_reading(client->get_unsent_bytes() == 0);
+  }
+  for (const auto& client : clients) EXPECT_EQ(client->input.size(), kWriteCount * value_reply.size());
 }
 
 TEST_F(RouterMemoryTest, StalledReceiversOfWrittenValuesAreEvicted) {

@@ -38,6 +38,7 @@ class Peer::RouterStream final : public Stream {
     peer_->on_input();
   }
   [[nodiscard]] size_t get_unsent_bytes() const override { return peer_->blocked_input_.size(); }
+  [[nodiscard]] bool has_unreceived_bytes() const override { return peer_->get_unsent_bytes() > 0; }
   void set_receiving(bool is_receiving) override {
     if (std::exchange(peer_->is_router_receiving_, is_receiving) != is_receiving) peer_->schedule_delivery();
   }

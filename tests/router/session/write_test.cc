@@ -221,6 +221,20 @@ TEST_F(RouterWriteTest, HigherTermMakesAWriteIndeterminate) {
   EXPECT_THAT(take_requests(), IsEmpty());
 }
 
+TEST_F(RouterWriteTest, RepliesOfTheFormerPrimaryAreDeliveredForAsLongAsTheyArrive) {
+  send_commands("GETDEL a\nGETDEL b");
+  const Forwarded write = take_requests().front();
+  set_primary(1, 2);
+  send_reply(write, "*3\r\n:11\r\n$7\r\nredis:0\r\n$5\r\n");
+  for (const char* part : {"v", "a", "l", "u", "e\r\n"}) {
+    run_for(1s);
+    send_reply(write, part);
+  }
+  EXPECT_EQ(take_replies(), "$5\r\nvalue\r\n");
+  run_for(1700ms);
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+}
+
 TEST_F(RouterWriteTest, EveryWriteIsAnsweredWithinFourSecondsOfAPause) {
   send_commands("ROW.PUT t k 0");
   send_reply(take_request(), ":10\r\n");

@@ -129,6 +129,21 @@ TEST_F(SessionMemory, LargeInputStaysInTheSocketUntilItsTurn) {
   EXPECT_TRUE(node.writes[0].transaction.at(0).value == large_value);
 }
 
+TEST_F(SessionMemory, ClientWhoseInputWaitsForMemoryIsNotStalled) {
+  put_row("b", large_value);
+  send_bytes("ROW.GET t b\r\n");
+  database.pages.scheduler.run_for(1s);
+  ASSERT_THAT(session->get_output(), testing::Not(IsEmpty()));
+  EXPECT_TRUE(session->is_waiting_for_client());
+  MemoryReservation others(worker->reads.memory);
+  ASSERT_TRUE(
+      others.try_grow(worker->reads.memory->get_queue().get_limit_bytes() / 2, MemoryOwner{99, get_tenant_id("t")}));
+  exceed_limit_as("t");
+  const std::string request = encode_put(large_value);
+  EXPECT_THAT(send_while_receiving(request), testing::Not(IsEmpty()));
+  EXPECT_FALSE(session->is_waiting_for_client());
+}
+
 TEST_F(SessionMemory, LargeRequestsDoNotWaitForAnotherTenant) {
   put_row("b", large_value);
   exceed_limit_as("flood");
