@@ -20,9 +20,9 @@ The application has to replace the client, or use a router.
 **Tests.** `test_write_port_*` in `tests/clients/test_haproxy.py`; `test_idle_client_leaves_*`, `test_discovery_skips_a_paused_sentinel` and
 `test_connection_that_is_busy_*` (expected to fail with the defaults) in `tests/clients/test_libraries.py`.
 
-## Open: go-redis 5, and HAProxy's write port during a drain
+## Open: go-redis 5 after `PROMOTE`
 
-Both clients leave a former primary only when the connection ends, and three promises forbid ending it: a connection stays usable after an error,
+It leaves a former primary only when the connection ends, and three promises forbid ending it: a connection stays usable after an error,
 a planned switchover leaves no write indeterminate, and a rolling restart behind HAProxy fails no read. A node cannot tell these clients from
 those that rely on the promises.
 
@@ -34,4 +34,15 @@ those that rely on the promises.
 | Repeat `+switch-master` | Not built. The library closes only connections that are idle at that moment, so a busy pool stays. |
 | A setting of go-redis 5 | `FailoverOptions` has no dialer and no maximum age, and every refused write renews the idle time. The documented new client after `READONLY` works. |
 
-Forwarding writes to the successor would keep all promises; the router does that. `test_writer_leaves_a_draining_primary` is expected to fail.
+Forwarding writes to the successor would keep all promises; the router does that.
+
+A paused node sends nothing, so no server can end the wait of ioredis, node-redis or phpredis for it. Only their own timeouts do.
+
+## A stopping primary
+
+HAProxy's write port kept its connections to a stopping primary, which refused their writes for the whole drain period. Unlike the attempt above, closing those adds no failure: the node closes them at its exit anyway,
+and a client that keeps writing crosses that close too. So from 1 s after it knows its successor, a stopping primary closes a connection after refusing its write. Clients that follow `READONLY` or Sentinel have left by then.
+
+**Cost.** A library that neither reconnects nor checks an idle connection fails the next request on it, even a read, up to 9 s earlier than before. Connections that only read are unaffected.
+
+**Test.** `test_writer_leaves_a_draining_primary`.

@@ -9,6 +9,8 @@ A first version did so for reads of rows too. But in an outage of the store, the
 
 **Cost.** That also happens from 7.5 s into an outage of the store, as `READONLY` does.
 
-**Limit.** A Sentinel client that only reads rows has to reconnect after `STALE` itself. A follower that is cut off still offers itself as a replica. It cannot tell that from an outage of the store, in which it serves plain reads, and clients would then find no node at all.
+**Readers of rows** are disconnected once a follower has reported a successor, which no outage of the store causes. Snapshots and routers' streams stay.
+
+**Limit.** A primary that reaches neither the store nor another node gets no such report, so a reader of rows has to reconnect after `STALE` itself. A follower that is cut off still offers itself as a replica. It cannot tell that from an outage of the store, in which it serves plain reads, and clients would then find no node at all.
 
 **Test.** `test_replaced_primary_closes_the_connection_of_a_reader` in tests/faults/test_reconnection_after_refusal.py.

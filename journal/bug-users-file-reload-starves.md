@@ -10,7 +10,11 @@
 Certificates and the tenants file use the same code, in nodes and routers.
 
 **Review.** An independent tester (a model) showed that a file which is deleted and slowly written again, several times a second, was then loaded in part. The replaced file
-must now have kept its size. Such a writer can still be read in part if the previous poll saw a complete version, which is why the manual asks for renaming.
+must now have kept its size.
+
+**The remaining case.** Such a writer was still read in part if the previous poll had seen a complete version, because the node then read the path again. It now reads the file that it has kept open, and
+uses the text only if that file's size and time are unchanged after the read. A continually replaced file is thus loaded one version late. Certificates are still read by path; a truncated one is invalid.
+A writer that pauses for 250 ms inside a file cannot be told from one that has finished. The test is `test_a_partial_users_file_that_follows_a_complete_one_is_not_loaded`.
 
 **Rejected.** Loading after a fixed number of polls, which would read half of a file that is written slowly in place.
 

@@ -1,4 +1,4 @@
-# Open: a direct write that is in transit when a stopped primary exits is indeterminate
+# A direct write that was in transit when a stopped primary exited was indeterminate
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The former primary redirects the clients that write during the switchover, and then closes its connections. A write that crosses the close gets no reply. It has not committed, but its client cannot know that.
 
-**Not fixed.** The race exists at any time of the close, for a client that has been idle until then. A drain period of over 1 s avoids it for the Python client, which asks for the role after that time.
+**Fix.** The race exists at any time of the close, so the server tells the client its outcome. After its last reply, a stopping node or router sends the Python client one more error line.
+The client reads that as the reply to whatever crossed the close, and sends the write elsewhere. A write whose sending fails was not executed either.
 
-**Test.** `test_write_in_transit_at_the_exit_of_a_stopped_primary_is_refused`, expected to fail.
+**Why stock libraries cannot get it.** RESP2 has no message without a request. A library that is idle would take the line for the reply to a later command, where it now notices the close and reconnects. Without the line, an orderly close looks
+like that of a crash after the commit. A router hides the exit of a node from them.
+
+**Tests.** `test_write_in_transit_at_the_exit_of_a_stopped_*_is_refused`.

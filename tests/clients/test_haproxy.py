@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
 from harness.client import WAIT, Client, get_error_code
 from harness.ports import LOOPBACK, format_address
 from harness.process import Process
@@ -152,7 +150,6 @@ def test_write_port_keeps_the_connections_to_a_draining_primary(cluster):
         node.kill()
 
 
-@pytest.mark.xfail(reason="a draining node keeps the connections of the write port for their reads", strict=False)
 def test_writer_leaves_a_draining_primary(cluster):
     deployment = Deployment(cluster, drain_period="1h")
     deployment.wait_for_checks()
@@ -160,14 +157,17 @@ def test_writer_leaves_a_draining_primary(cluster):
         client.write("TABLE.CREATE", "table")
         cluster.nodes[0].send_signal(signal.SIGTERM)
         cluster.nodes[0].wait_for_info(role="follower")
-        time.sleep(2)
-        error_codes = []
-        with suppress(ConnectionError):
-            for _ in range(10):
-                error_codes.append(get_error_code(client.call("ROW.PUT", "table", "key", 1)))
+
+        def is_closed_after_refusal():
+            try:
+                assert get_error_code(client.call("ROW.PUT", "table", "key", 1)) == "READONLY"
+            except ConnectionError:
+                return True
+            return False
+
+        wait_until(is_closed_after_refusal, "the node closes the connection")
     for node in cluster.nodes:
         node.kill()
-    assert error_codes != ["READONLY"] * 10
 
 
 def test_primary_without_a_successor_drains_its_recent_connections(cluster):

@@ -44,7 +44,8 @@ def test_phpredis_gets_no_reply_to_another_command_after_a_refused_scan(limited_
     assert all(value in (key, "") for key, value in pairs), pairs
 
 
-def test_replaced_primary_closes_the_connection_of_a_reader(cluster):
+@pytest.mark.parametrize("read", [["GET", "session"], ["TABLE.LIST", "LATEST"]], ids=["string", "rows"])
+def test_replaced_primary_closes_the_connection_of_a_reader(cluster, read):
     """A Sentinel client then searches for the primary."""
     cluster.uses_log_nodes = False
     cluster.start_store()
@@ -53,11 +54,11 @@ def test_replaced_primary_closes_the_connection_of_a_reader(cluster):
     second = cluster.start_follower(promotable=True)
     first.wait_for_info(connected_followers=1)
     reader, sentinel = first.connect(), first.connect()
-    assert reader.call("GET", "session") is None
+    assert not get_error_code(reader.call(*read))
     store_proxy.block()
     assert second.connect().call("PROMOTE") == "OK"
     wait_until(lambda: sentinel.call("SENTINEL", "MASTERS") == [], "the replaced primary names no primary")
-    replies = reader.call_pipelined([["GET", "session"]] * 3)
+    replies = reader.call_pipelined([read] * 3)
     assert list(map(get_error_code, replies)) == ["STALE"] * 3
     assert reader.stream.read() == b""
 

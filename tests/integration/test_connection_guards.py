@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing, suppress
 
 import pytest
 
-from harness.client import Client, encode_command
+from harness.client import Client, encode_command, get_error_code
 from harness.ports import LOOPBACK, format_address
 from harness.router import spawn_router
 from harness.security import format_user_line, get_password
@@ -49,6 +49,35 @@ def log_in(port, user):
         return client.call("AUTH", user, get_password(user)) == "OK"
 
 
+def test_node_at_max_clients_admits_routers_and_tools(cluster):
+    """The router has more connections than the node accepts above its limit at a time."""
+    primary = cluster.start_primary(max_clients=10)
+    primary.connect().write("TABLE.CREATE", "orders")
+    wait_until(lambda: primary.connect().call("PING") != "PONG", "clients hold all connections")
+    router = spawn_router(cluster, [primary.address], threads=24)
+    router.wait_for_info(has_primary=1)
+    wait_until(lambda: router.get_info()["upstreams_opened_total"] >= 48, "each thread has its two links")
+    wait_until(lambda: not get_error_code(router.connect().call("ROW.PUT", "orders", 1, "paid")), "a write commits")
+    wait_until(lambda: isinstance(primary.connect().call("CLIENT", "LIST"), bytes), "an operator lists the clients")
+    assert "max number of clients" in primary.connect().call("PING").text
+
+
+def test_only_users_with_an_operator_right_exceed_max_clients(secure):
+    secure.cluster.start_store()
+    node = secure.cluster.spawn_node("primary", max_clients=10, users_file=secure.users_path)
+
+    def call_commands(user, *commands):
+        return node.connect().call_pipelined([["AUTH", user, get_password(user)], *commands])[-1]
+
+    def is_user_rejected():
+        return "max number of clients" in str(call_commands("shop1"))
+
+    wait_until(is_user_rejected, "clients hold all connections")
+    wait_until(lambda: not get_error_code(call_commands("admin", ["INFO"], ["IDENTIFY"])), "a tool is admitted")
+    assert "max number of clients" in call_commands("admin", ["INFO"], ["PING"]).text
+    assert "max number of clients" in node.connect().call("TOPOLOGY").text
+
+
 @pytest.mark.parametrize("uses_tls", [False, True])
 def test_anonymous_connections_give_way_at_max_clients(secure, uses_tls):
     secure.cluster.start_store()
@@ -87,11 +116,11 @@ def test_connections_of_a_deleted_user_are_evicted_at_max_clients(secure, target
     valid_client = wait_until(lambda: connect_user("shop2"), "shop2 logs in")
     for _ in range(25):
         connect_user("shop1")
-    assert connect_user("admin") is None
+    assert connect_user("shop2") is None
     del secure.user_lines["shop1"]
     secure.set_rights("shop2", "read=shop2:*")  # A change of rights keeps the login.
     for _ in range(10):
-        wait_until(lambda: connect_user("admin"), "admin logs in", timeout_s=15)
+        wait_until(lambda: connect_user("shop2"), "shop2 logs in again", timeout_s=15)
     assert valid_client.call("ECHO", "open") == b"open"
 
 

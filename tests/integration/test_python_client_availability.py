@@ -138,9 +138,6 @@ def test_unsent_writes_leave_a_paused_primary(cluster):
     assert follower.connect().read_latest("ROW.GET", "t", "key") == b"value"
 
 
-@pytest.mark.xfail(
-    reason="the write crosses the close of its connection", raises=fstore.IndeterminateError, strict=False
-)
 def test_write_in_transit_at_the_exit_of_a_stopped_primary_is_refused(cluster):
     primary, follower = cluster.start_primary(use_proxies=True), cluster.start_follower(promotable=True)
     session = fstore.Client(follower.address).create_session()
@@ -152,3 +149,18 @@ def test_write_in_transit_at_the_exit_of_a_stopped_primary_is_refused(cluster):
         assert primary.wait_for_exit() == 0
         primary.peer_proxy.heal()
         assert write.result() > 0
+
+
+def test_write_in_transit_at_the_exit_of_a_stopped_router_is_refused(cluster):
+    cluster.start_primary()
+    router = start_router(cluster)
+    proxy = cluster.start_proxy(router.port)
+    with fstore.Client(format_address(proxy.port), retry_timeout=0) as client, ThreadPoolExecutor() as executor:
+        session = client.create_session()
+        session.create_tables("t")
+        proxy.block(Direction.REQUESTS)
+        write = executor.submit(session.put, "t", "key", "value")
+        assert router.stop() == 0
+        proxy.heal()
+        with pytest.raises(fstore.UnavailableError):
+            write.result()

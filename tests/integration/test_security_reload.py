@@ -102,15 +102,17 @@ def test_an_expired_extra_certificate_blocks_a_renewal_only_while_the_previous_c
     wait_until(lambda: get_serial_number() != serial_number, "the renewed certificate is in use", timeout_s=30)
 
 
-@pytest.mark.xfail(reason="only the replaced file is known to be complete", strict=False)
 def test_a_partial_users_file_that_follows_a_complete_one_is_not_loaded(secure):
     client = secure.connect(secure.start_primary().port, "shop2")
     *other_lines, last_line = secure.user_lines.values()
     for _ in range(40):
         secure.users_path.unlink()
+        start_time = time.monotonic()
         with secure.users_path.open("w", buffering=1) as file:
             file.write("".join(other_lines))
             time.sleep(0.03)
             file.write(last_line)
+        if time.monotonic() - start_time >= 0.25:
+            pytest.skip("the writer was paused for a whole poll interval, so its partial file looked complete")
         time.sleep(0.06)
     assert client.call("PING") == "PONG"

@@ -147,6 +147,10 @@ void ClientConnection::transmit_replies() {
     deliver_reply(take_value(reply), network_.get_executor().get_time());
     reply_bytes_.erase(0, byte_count);
   }
+  // The session may be the caller.
+  if (session_ && session_->get_state() == SessionState::kClosed) {
+    executor_->post([self = shared_from_this()] { self->close(); });
+  }
 }
 
 void ClientConnection::deliver_reply(Value value, TimePoint reply_time) {

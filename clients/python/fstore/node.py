@@ -29,6 +29,9 @@ NODE_ERRORS = (UnavailableError, AuthenticationError)
 
 INFO_COMMAND: Command = ("INFO", "server", "snapshot")
 
+# A stopping server sends it after its last reply, and executes no later request.
+CLOSING_NOTICE = "UNAVAILABLE the server has closed the connection"
+
 # These can wait for many store requests, or for a change.
 # Their timeout is MAX_LONG_READ_S while the node answers other requests.
 LONG_READS = ("LOG.READ", "ROW.COUNT", "ROW.SCAN")
@@ -85,6 +88,7 @@ class Connection:
         self.is_open = True
         self.is_reused = False
         self.is_logged_out = False
+        self.was_closed_early = False  # By the server, before it executed the last command.
         try:
             connection.connect()
         except redis.RedisError as error:
@@ -111,13 +115,20 @@ class Connection:
         errors = []
         try:
             for batch, request in zip(batches, requests, strict=True):
-                connection.send_packed_command(request)
+                try:
+                    connection.send_packed_command(request)
+                except redis.ConnectionError:
+                    self.was_closed_early = True
+                    raise
                 for command in batch:
                     if command[0] in LONG_READS:
                         self._wait_for_reply()
                     try:
                         reply = connection.read_response()
                     except redis.ResponseError as error:
+                        if str(error) == CLOSING_NOTICE:
+                            self.was_closed_early = True
+                            raise
                         errors.append(convert_error(error, is_sent=True))
         except BaseException as error:
             self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
@@ -125,7 +136,7 @@ class Connection:
                 self.is_logged_out = True  # Only a new connection shows whether the password is still valid.
                 raise RefusalError(f"the connection's login has ended: {error}") from error
             if isinstance(error, redis.RedisError):
-                raise convert_error(error, is_sent=True) from error
+                raise convert_error(error, is_sent=not self.was_closed_early) from error
             if isinstance(error, Error):  # A probe or a signal handler's request has failed, not this one.
                 raise DisconnectedError(f"interrupted by {error!r}") from error
             raise
@@ -225,7 +236,7 @@ class Pool:
         if connection.is_open:
             connection.is_reused = True
             self._idle.append(connection)
-        elif connection.is_logged_out:
+        elif connection.is_logged_out or connection.was_closed_early:
             self.close_idle_connections()
 
     def execute(self, commands: Sequence[Command], detects_closure: bool = False) -> Any:

@@ -94,8 +94,8 @@ Status validate_arguments(const NodeArguments& arguments) {
   return validate_addresses(arguments);
 }
 
-Status load_tenants(const std::string& path, TenantRegistry& tenants) {
-  Result<TenantPolicy> policy = read_tenants_file(path, tenants.get_rule());
+Status load_tenants(const std::string& path, std::string_view text, TenantRegistry& tenants) {
+  Result<TenantPolicy> policy = parse_tenants_file(path, text, tenants.get_rule());
   FSTORE_RETURN_IF_ERROR(policy);
   tenants.replace_policy(std::move(*policy));
   return {};
@@ -125,7 +125,8 @@ Status run_node(const NodeArguments& arguments) {
   std::vector<NodeSecurity::WatchedFile> watched_files;
   if (const std::string& path = arguments.tenants_path; !path.empty()) {
     watched_files.push_back(
-        {"tenants", path, [path, tenants = options.node.tenants] { return load_tenants(path, *tenants); }});
+        {"tenants", "--tenants-file", path,
+         [path, tenants = options.node.tenants](std::string_view text) { return load_tenants(path, text, *tenants); }});
   }
   const Result<std::unique_ptr<NodeSecurity>> security = NodeSecurity::create(arguments.security, watched_files);
   FSTORE_RETURN_IF_ERROR(security);

@@ -76,10 +76,9 @@ Result<TenantPolicy> parse_tenants(std::string_view text, const TenantRule& rule
 
 }  // namespace
 
-Result<TenantPolicy> read_tenants_file(const std::filesystem::path& path, const TenantRule& rule) {
-  const Result<std::string> text = read_word_file(kOption, path);
-  FSTORE_RETURN_IF_ERROR(text);
-  Result<TenantPolicy> policy = parse_tenants(*text, rule);
+Result<TenantPolicy> parse_tenants_file(const std::filesystem::path& path, std::string_view text,
+                                        const TenantRule& rule) {
+  Result<TenantPolicy> policy = parse_tenants(text, rule);
   if (policy) return policy;
   return make_error(policy.error().code, "{} {}, {}", kOption, path.string(), policy.error().message);
 }

@@ -8,6 +8,8 @@
 
 namespace fstore {
 
-Result<TenantPolicy> read_tenants_file(const std::filesystem::path& path, const TenantRule& rule);
+// An error names `path`.
+Result<TenantPolicy> parse_tenants_file(const std::filesystem::path& path, std::string_view text,
+                                        const TenantRule& rule);
 
 }  // namespace fstore

@@ -179,6 +179,7 @@ NodeStatus Node::get_status() const {
     status.claim_id = root->primary_nonce;
     status.recorded_primary_address = root->primary_address;
     status.may_be_replaced = !primary_verifier_.has_recent_proof(root->term, environment_.control.get_time());
+    status.is_replaced = primary_verifier_.has_reported_successor(root->term);
     if (const std::optional<NodeId> primary_id = primary_verifier_.find_confirmed_primary(root->term)) {
       if (!status.may_be_replaced) status.primary_address = root->primary_address;
       status.primary_id = *primary_id;

@@ -69,6 +69,7 @@ struct NodeStatus {
   std::string primary_error;  // Why `primary_id` is 0.
   // The node has no recent proof that `term` is current, so `primary_address` is empty.
   bool may_be_replaced = false;
+  bool is_replaced = false;  // Another node has reported a later term since that proof.
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.

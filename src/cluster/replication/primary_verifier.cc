@@ -24,9 +24,16 @@ std::optional<NodeId> PrimaryVerifier::find_confirmed_primary(Term term) const {
   return confirmed_primary_->second;
 }
 
+TimePoint PrimaryVerifier::get_proof_time() const {
+  return std::max(replica_.roots.get_last_read_time(), replica_.freshness.get_confirmation_time());
+}
+
 bool PrimaryVerifier::has_recent_proof(Term term, TimePoint now) const {
-  const TimePoint time = std::max(replica_.roots.get_last_read_time(), replica_.freshness.get_confirmation_time());
-  return now - time <= kMaxTermProofAge && !replica_.freshness.has_reported_successor(term, time);
+  return now - get_proof_time() <= kMaxTermProofAge && !has_reported_successor(term);
+}
+
+bool PrimaryVerifier::has_reported_successor(Term term) const {
+  return replica_.freshness.has_reported_successor(term, get_proof_time());
 }
 
 void PrimaryVerifier::begin_term(Term term) {

@@ -40,6 +40,8 @@ class PrimaryVerifier {
   [[nodiscard]] std::optional<NodeId> find_confirmed_primary(Term term) const;
   // Thread-safe. True if this node or the primary has lately found `term` in the store, and no successor is reported.
   [[nodiscard]] bool has_recent_proof(Term term, TimePoint now) const;
+  // Thread-safe. True if another node has reported a later term since the last such proof.
+  [[nodiscard]] bool has_reported_successor(Term term) const;
   // True while the verification result for the primary of `term` is expected soon.
   [[nodiscard]] bool is_pending(Term term) const { return term != term_ || identity_ == PrimaryIdentity::kPending; }
   Signal& get_change_signal() { return changed_; }
@@ -57,6 +59,7 @@ class PrimaryVerifier {
 
  private:
   Task<Result<bool>> run_challenge(ChallengeSender& send_challenge);
+  [[nodiscard]] TimePoint get_proof_time() const;
   void record_error(std::string message);
   void set_identity(PrimaryIdentity identity);
 

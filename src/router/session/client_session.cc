@@ -79,6 +79,8 @@ void ClientSession::advance() {
   do {
     dispatcher_.advance_requests();
   } while (start_requests());
+  if (is_input_closed_ && is_input_incomplete_ && !has_peer_closed_ && pipeline.is_empty())
+    dispatcher_.add_closing_notice();
   input_.retain_bytes();
   if (const size_t size = input_.get_bytes().size();
       size > 2 * kReceiveBytes && size < input_.get_capacity_bytes() / 2) {

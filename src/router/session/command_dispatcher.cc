@@ -297,6 +297,10 @@ void CommandDispatcher::close_session(std::string_view error) {
   is_closing_ = true;
 }
 
+void CommandDispatcher::add_closing_notice() {
+  if (!is_closing() && std::exchange(client_.is_python_client, false)) pipeline_.append_output(kClosingNotice);
+}
+
 void CommandDispatcher::advance_requests() {
   if (session_.context.is_stopping) reads_.close_upstreams();
   if (type_ == RequestType::kWrite || writes_.get_upstream() != nullptr) writes_.forward_writes();

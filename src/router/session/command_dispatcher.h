@@ -46,6 +46,8 @@ class CommandDispatcher {
 
   // Replies with `error`, which starts with its code.
   void close_session(std::string_view error);
+  // The session starts no further request, and has answered all others.
+  void add_closing_notice();
   void shorten_waits();
   void cancel_hedges() { reads_.cancel_hedges(); }
   void end_rejected_login();

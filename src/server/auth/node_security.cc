@@ -6,6 +6,7 @@
 
 #include "runtime/base/scheduling.h"
 #include "server/auth/certificate_validity.h"
+#include "server/auth/word_file.h"
 
 namespace fstore {
 namespace {
@@ -26,19 +27,19 @@ std::string read_version(const std::vector<std::string>& paths) {
   return version;
 }
 
-std::pair<FileDescriptor, off_t> open_with_size(const std::string& path) {
-  FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+// Changes when `file` is written, but not when it is renamed or deleted.
+std::string read_content_version(const FileDescriptor& file) {
   struct stat status{};
   if (file.is_open()) fstat(file.get(), &status);
-  return {std::move(file), status.st_size};
+  return fmt::format("{} {} {}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
-// `file` is still open, so no other file has its inode number. It was complete if it still has `size`.
-bool was_complete_file_replaced(const FileDescriptor& file, off_t size, const std::string& path) {
-  struct stat previous{};
-  struct stat current{};
-  return fstat(file.get(), &previous) == 0 && previous.st_size == size && stat(path.c_str(), &current) == 0 &&
-         (previous.st_dev != current.st_dev || previous.st_ino != current.st_ino);
+void log_reload(std::string_view name, const Status& status, bool logs_failure = true) {
+  if (status) {
+    spdlog::info("reloaded the {}", name);
+  } else if (logs_failure) {
+    spdlog::error("keeping the previous {}: {}", name, status.error().message);
+  }
 }
 
 }  // namespace
@@ -52,20 +53,25 @@ Result<client::Connector> SecurityOptions::create_connector() const {
 NodeSecurity::NodeSecurity(SecurityOptions options)
     : options_(std::move(options)), authenticator_({&hashing_loops_.front(), &hashing_loops_.back()}) {
   if (!options_.users_path.empty())
-    sources_.push_back({"users", {options_.users_path}, [this] { return load_users(); }});
+    sources_.push_back(
+        {"users", "--users-file", {options_.users_path}, [this](std::string_view text) { return load_users(text); }});
   if (!options_.tls_certificate_path.empty()) {
     sources_.push_back(
-        {"certificate", {options_.tls_certificate_path, options_.tls_key_path}, [this] { return load_certificate(); }});
+        {"certificate", {}, {options_.tls_certificate_path, options_.tls_key_path}, [this](std::string_view) {
+           return load_certificate();
+         }});
   }
   sources_.push_back({"replication credentials",
+                      {},
                       {options_.replication.password_path, options_.replication.tls_ca_path},
-                      [this] { return load_connector(); }});
+                      [this](std::string_view) { return load_connector(); }});
 }
 
 Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions& options,
                                                            const std::vector<WatchedFile>& other_files) {
   std::unique_ptr<NodeSecurity> security(new NodeSecurity(options));
-  for (const WatchedFile& file : other_files) security->sources_.push_back({file.name, {file.path}, file.load});
+  for (const WatchedFile& file : other_files)
+    security->sources_.push_back({file.name, file.option, {file.path}, file.load});
   for (Source& source : security->sources_) FSTORE_RETURN_IF_ERROR(security->load_source(source));
   security->has_started_ = true;
   const auto start_loop = [](EventLoop& loop, std::string thread_name) {
@@ -98,12 +104,12 @@ client::Connector NodeSecurity::get_connector() const {
 
 void NodeSecurity::request_reload() {
   reload_loop_.post([this] {
-    for (Source& source : sources_) reload_source(source);
+    for (Source& source : sources_) log_reload(source.name, load_source(source));
   });
 }
 
-Status NodeSecurity::load_users() {
-  Result<std::vector<UserEntry>> entries = read_users_file(options_.users_path);
+Status NodeSecurity::load_users(std::string_view text) {
+  Result<std::vector<UserEntry>> entries = parse_users_file(options_.users_path, text);
   FSTORE_RETURN_IF_ERROR(entries);
   if (entries->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--users-file {} has no user; add one with `fstore user set`",
@@ -142,41 +148,49 @@ Status NodeSecurity::tolerate_at_start(Status validity) const {
 }
 
 Status NodeSecurity::load_source(Source& source) {
-  source.loaded_version = read_version(source.paths);
-  Status status = source.load();
+  source.polled_files.clear();  // They may be older.
+  const std::string version = read_version(source.paths);
+  return load_text(source, version, source.option.empty() ? "" : read_word_file(source.option, source.paths.front()));
+}
+
+Status NodeSecurity::load_text(Source& source, const std::string& version, const Result<std::string>& text) {
+  source.loaded_version = version;
+  Status status = text.and_then(source.load);
   source.is_valid = status.has_value();
   source.load_time = reload_loop_.get_time();
   is_current_ = std::ranges::all_of(sources_, &Source::is_valid);
   return status;
 }
 
-void NodeSecurity::reload_source(Source& source, bool logs_failure) {
-  if (const Status status = load_source(source)) {
-    spdlog::info("reloaded the {}", source.name);
-  } else if (logs_failure) {
-    spdlog::error("keeping the previous {}: {}", source.name, status.error().message);
+// A file that nobody has written since the previous poll is complete. Its path may name an incomplete one by now.
+void NodeSecurity::load_polled_files(Source& source) {
+  const std::vector<PolledFile> files = std::exchange(source.polled_files, {});
+  const bool is_retry = source.polled_version == source.loaded_version;
+  const bool has_text = !source.option.empty() && files.front().descriptor.is_open();
+  const Result<std::string> text =
+      has_text ? read_word_file(source.option, source.paths.front(), files.front().descriptor) : "";
+  const auto is_unchanged = [](const PolledFile& file) {
+    return read_content_version(file.descriptor) == file.content_version;
+  };
+  if (!std::ranges::all_of(files, is_unchanged)) return;
+  if (has_text) return log_reload(source.name, load_text(source, source.polled_version, text), !is_retry);
+  // The latter reports why a file cannot be opened.
+  if (source.option.empty() || read_version(source.paths) == source.polled_version) {
+    log_reload(source.name, load_source(source), !is_retry);
   }
 }
 
-// A version is loaded once two polls have seen it, so that a file is not read while it is being written in place.
-// That wait would not end while complete files are renamed to the path between all polls.
 void NodeSecurity::poll_sources() {
   for (Source& source : sources_) {
-    const std::string version = read_version(source.paths);
-    const auto files = std::exchange(source.polled_files, {});
-    bool is_complete = std::exchange(source.polled_version, version) == version || version == source.loaded_version;
-    for (size_t index = 0; index < files.size(); ++index) {
-      is_complete =
-          is_complete || was_complete_file_replaced(files[index].first, files[index].second, source.paths[index]);
-    }
-    if (!is_complete) {
-      for (const std::string& path : source.paths) source.polled_files.push_back(open_with_size(path));
-      continue;
-    }
-    if (version != source.loaded_version) {
-      reload_source(source);
-    } else if (!source.is_valid && reload_loop_.get_time() - source.load_time >= kRetryInterval) {
-      reload_source(source, /*logs_failure=*/false);
+    if (!source.polled_files.empty()) load_polled_files(source);
+    source.polled_version = read_version(source.paths);
+    const bool is_retry_due = !source.is_valid && reload_loop_.get_time() - source.load_time >= kRetryInterval;
+    if (source.polled_version == source.loaded_version && !is_retry_due) continue;
+    for (const std::string& path : source.paths) {
+      FileDescriptor descriptor(
+          open(path.c_str(), (source.option.empty() ? O_PATH : O_RDONLY | O_NONBLOCK) | O_CLOEXEC));
+      std::string content_version = read_content_version(descriptor);
+      source.polled_files.push_back({std::move(descriptor), std::move(content_version)});
     }
   }
   reload_loop_.start_timer(reload_loop_.get_time() + kPollInterval, [this] { poll_sources(); });

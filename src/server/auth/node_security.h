@@ -34,8 +34,9 @@ class NodeSecurity {
   // Another file that is reloaded in the same way.
   struct WatchedFile {
     std::string_view name;
+    std::string_view option;
     std::string path;
-    std::function<Status()> load;
+    std::function<Status(std::string_view text)> load;
   };
 
   // Loads the files and starts the threads that hash passwords and reload.
@@ -54,28 +55,35 @@ class NodeSecurity {
   void request_reload();
 
  private:
+  struct PolledFile {
+    FileDescriptor descriptor;
+    std::string content_version;  // When it was opened.
+  };
+
   // Files that are loaded together.
   struct Source {
     std::string_view name;
+    std::string_view option;  // Of the only path, whose text `load` gets. If it is empty, `load` reads the paths.
     std::vector<std::string> paths;
-    std::function<Status()> load;
+    std::function<Status(std::string_view text)> load;
     std::string loaded_version;  // Of the last attempt.
     std::string polled_version;
-    // Those of a `polled_version` that is not loaded, with their sizes at that time.
-    std::vector<std::pair<FileDescriptor, off_t>> polled_files;
+    std::vector<PolledFile> polled_files;  // Those of a `polled_version` that is to be loaded.
     bool is_valid = true;
     TimePoint load_time;
   };
 
   explicit NodeSecurity(SecurityOptions options);
 
-  Status load_users();
+  Status load_users(std::string_view text);
   Status load_certificate();
   Status load_connector();
   // Only logs a failed check of a certificate's `validity`, until the first load of all files has ended.
   Status tolerate_at_start(Status validity) const;
+  // Loads what is at the paths now.
   Status load_source(Source& source);
-  void reload_source(Source& source, bool logs_failure = true);
+  Status load_text(Source& source, const std::string& version, const Result<std::string>& text);
+  void load_polled_files(Source& source);
   void poll_sources();
 
   const SecurityOptions options_;

@@ -51,12 +51,6 @@ Result<UserEntry> parse_entry(std::span<const std::string> words) {
   return UserEntry{words[0], std::move(*hash), {words.begin() + 2, words.end()}, std::move(*permissions)};
 }
 
-Result<std::vector<UserEntry>> parse_file_text(const std::filesystem::path& path, std::string_view text) {
-  Result<std::vector<UserEntry>> entries = parse_users(text);
-  if (entries) return entries;
-  return make_error(entries.error().code, "--users-file {}, {}", path.string(), entries.error().message);
-}
-
 }  // namespace
 
 Status validate_user_name(std::string_view name) {
@@ -99,8 +93,14 @@ Result<std::vector<UserEntry>> parse_users(std::string_view text) {
   return entries;
 }
 
+Result<std::vector<UserEntry>> parse_users_file(const std::filesystem::path& path, std::string_view text) {
+  Result<std::vector<UserEntry>> entries = parse_users(text);
+  if (entries) return entries;
+  return make_error(entries.error().code, "--users-file {}, {}", path.string(), entries.error().message);
+}
+
 Result<std::vector<UserEntry>> read_users_file(const std::filesystem::path& path) {
-  return read_word_file(kOption, path).and_then([&](const std::string& text) { return parse_file_text(path, text); });
+  return read_word_file(kOption, path).and_then([&](const std::string& text) { return parse_users_file(path, text); });
 }
 
 Status edit_users_file(const std::filesystem::path& path, std::string_view name,
@@ -115,7 +115,7 @@ Status edit_users_file(const std::filesystem::path& path, std::string_view name,
   Result<std::string> text = read_word_file(kOption, target);
   if (has_error_code(text, ErrorCode::kNotFound)) text = "";
   FSTORE_RETURN_IF_ERROR(text);
-  const Result<std::vector<UserEntry>> entries = parse_file_text(path, *text);
+  const Result<std::vector<UserEntry>> entries = parse_users_file(path, *text);
   FSTORE_RETURN_IF_ERROR(entries);
   const auto previous = std::ranges::find(*entries, name, &UserEntry::name);
   std::optional<UserEntry> entry = previous != entries->end() ? std::optional(*previous) : std::nullopt;

@@ -29,6 +29,8 @@ Result<Permissions> parse_rights(std::span<const std::string> rights);
 
 // An error names the line, and quotes nothing from it.
 Result<std::vector<UserEntry>> parse_users(std::string_view text);
+// The same, and an error also names `path`.
+Result<std::vector<UserEntry>> parse_users_file(const std::filesystem::path& path, std::string_view text);
 Result<std::vector<UserEntry>> read_users_file(const std::filesystem::path& path);
 
 // Passes the entry of `name`, if any, to `edit_entry`, and atomically writes the file with the result, which is empty

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
-#include "runtime/base/file_descriptor.h"
 
 namespace fstore {
 namespace {
@@ -27,6 +26,11 @@ tl::unexpected<Error> make_file_error(std::string_view action, std::string_view 
 Result<std::string> read_word_file(std::string_view option, const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_file_error("open", option, path);
+  return read_word_file(option, path, file);
+}
+
+Result<std::string> read_word_file(std::string_view option, const std::filesystem::path& path,
+                                   const FileDescriptor& file) {
   std::string text;
   std::string chunk(64 * kKiB, '\0');
   while (text.size() <= kMaxFileBytes) {

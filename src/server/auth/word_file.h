@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/base/file_descriptor.h"
 #include "runtime/base/result.h"
 
 namespace fstore {
@@ -16,6 +17,9 @@ namespace fstore {
 tl::unexpected<Error> make_file_error(std::string_view action, std::string_view option,
                                       const std::filesystem::path& path);
 Result<std::string> read_word_file(std::string_view option, const std::filesystem::path& path);
+// Reads the rest of `file`, which was opened at `path`.
+Result<std::string> read_word_file(std::string_view option, const std::filesystem::path& path,
+                                   const FileDescriptor& file);
 
 // Calls `parse_line` with the words and the number of each line that has words before a '#' comment, and adds that
 // number to its error. A line is cut after `max_word_count` words.

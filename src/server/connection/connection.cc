@@ -13,21 +13,9 @@ namespace {
 constexpr size_t kSendSliceBytes = 256 * kKiB;
 constexpr Duration kLingerInterval = 1s;
 constexpr Duration kLingerTimeout = 30s;
-// For a reserved connection's first input, and then for its login.
+// For a reserved connection's first input, and then for its login and its next request.
 constexpr Duration kReservedInputTimeout = 250ms;
 constexpr Duration kReservedLoginTimeout = 3s;
-
-// True if `input` has only a login and REPLICATE, which a node sends in one packet.
-bool is_replication_handshake(std::string_view input) {
-  RequestParser parser;
-  std::vector<std::string_view> arguments;
-  while (true) {
-    const ParseResult result = parser.parse_request(input, arguments);
-    if (result.outcome != ParseResult::Outcome::kRequest) return false;
-    input.remove_prefix(result.byte_count);
-    if (arguments.front() != "AUTH") return arguments.front() == "REPLICATE" && input.empty();
-  }
-}
 
 bool has_unacknowledged_output(int descriptor) {
   int byte_count = 0;
@@ -44,7 +32,7 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
       work_(previous != nullptr ? previous->work_ : MigrationBudget::Work()),
       descriptor_(socket.get_descriptor()),
       socket_(std::move(socket)),
-      awaits_replicate_(is_reserved),
+      awaits_first_input_(is_reserved),
       rejected_count_(environment.worker.context.rejected_connection_count),
       auth_timeout_(environment.worker.context.options.auth_timeout),
       session_(
@@ -55,7 +43,10 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
   if (!session_.can_receive()) watched_events_ = EPOLLRDHUP;
   loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
-  if (is_reserved) set_rejection_timer(kReservedInputTimeout);
+  if (is_reserved) {
+    session_.restrict_to_operators();
+    set_rejection_timer(kReservedInputTimeout);
+  }
   if (can_park()) state_.store(State::kParked, std::memory_order_release);
 }
 
@@ -110,12 +101,8 @@ bool Connection::receive_requests() {
   } else if (transfer.is_end_of_stream) {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
-    if (rejection_timer_) [[unlikely]] {
-      if (!std::exchange(awaits_replicate_, false) ||
-          !is_replication_handshake({round_.get_receive_buffer().data(), transfer.byte_count})) {
-        reject_connection();
-        return false;
-      }
+    if (awaits_first_input_) [[unlikely]] {
+      awaits_first_input_ = false;
       set_rejection_timer(kReservedLoginTimeout);
     }
     record_transfer(transfer.byte_count, 0);
@@ -148,6 +135,8 @@ void Connection::send_replies() {
 
 void Connection::synchronize_with_session() {
   if (!try_resume() || !socket_ || linger_timer_) return;
+  if (rejection_timer_ && !session_.is_restricted()) loop_.cancel_timer(*std::exchange(rejection_timer_, std::nullopt));
+  is_draining_ = is_draining_ || session_.should_disconnect_writer();
   if (is_draining_ && !is_in_round_ && !session_.has_incomplete_request()) session_.close_input();
   update_login_timer();
   for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
@@ -189,7 +178,7 @@ void Connection::set_rejection_timer(Duration timeout) {
 }
 
 void Connection::reject_connection() {
-  if (!socket_) return;
+  if (!socket_ || !session_.is_restricted()) return;
   ++rejected_count_;
   if (!linger_timer_) socket_->send_bytes(kConnectionLimitReply);
   close();
@@ -197,6 +186,7 @@ void Connection::reject_connection() {
 
 void Connection::finish_session() {
   if (session_.get_state() != SessionState::kClosed) return release_socket(session_.get_state());
+  if (is_draining_ && session_.expects_closing_notice()) socket_->send_bytes(kClosingNotice);
   const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
   if (transfer.is_failed() || transfer.is_end_of_stream ||
       (transfer.byte_count == 0 && !has_unacknowledged_output(descriptor_))) {

@@ -40,7 +40,7 @@ class Connection final : public SessionOwner, private EventLoop::Watcher, privat
   };
 
   // `previous` is null, or the connection that `socket` was taken from. A connection that `is_reserved` exceeds
-  // --max-clients. It is rejected unless it starts with REPLICATE, whose channel does not count toward that limit.
+  // --max-clients. See CommandExecutor::restrict_to_operators().
   Connection(const Environment& environment, Socket socket, const Connection* previous, bool is_reserved);
   ~Connection() override;
 
@@ -96,8 +96,8 @@ class Connection final : public SessionOwner, private EventLoop::Watcher, privat
   bool is_draining_ = false;
   std::optional<TimerId> linger_timer_;
   std::optional<TimerId> login_timer_;
-  std::optional<TimerId> rejection_timer_;  // Set if the connection is reserved.
-  bool awaits_replicate_;
+  std::optional<TimerId> rejection_timer_;  // Set while the session is restricted.
+  bool awaits_first_input_;
   std::atomic<uint64_t>& rejected_count_;
   const Duration auth_timeout_;
   Session session_;

@@ -34,8 +34,8 @@ class Listener {
     std::function<void(size_t thread_index, Socket)> add_connection;
     // Of the sessions. If it is null, only TLS handshakes give way to new connections.
     AnonymousConnections* anonymous_connections = nullptr;
-    // Replaces add_connection() for a few connections above `max_connection_count`, which may be those of other nodes.
-    // If it is null, they are rejected.
+    // Replaces add_connection() for a few connections above `max_connection_count`, which may be those of nodes,
+    // routers or tools. If it is null, they are rejected.
     std::function<void(size_t thread_index, Socket)> add_reserved_connection;
   };
 

@@ -4,6 +4,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kDrainCheckInterval = 2ms;
+// Without users, any client can get an exemption from --max-clients.
+constexpr size_t kMaxExemptCount = 1024;
 constexpr Duration kValueStallTimeout = 5s;
 // Opening and closing a connection takes about half of this, so a flood of them gets a third of the readers' spare
 // time.
@@ -33,7 +35,10 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
       Listener::Options{
           reader_loops.size(), options.max_connection_count, options.security, options.session.auth_timeout,
           context_.rejected_connection_count, context_.failed_handshake_count,
-          [this] { return balancer_.get_connection_count(); },
+          [this] {
+            const size_t count = balancer_.get_connection_count();
+            return count - std::min({context_.clients.get_exempt_count(), count, kMaxExemptCount});
+          },
           [this](size_t index, Socket socket) { balancer_.add_accepted_connection(index, std::move(socket)); },
           &context_.clients.get_anonymous_connections(),
           [this](size_t index, Socket socket) {

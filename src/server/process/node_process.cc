@@ -14,6 +14,8 @@ constexpr Duration kHandoverTimeout = 20s;
 constexpr Duration kValueFlushTimeout = 25s;
 // A load balancer opens connections to a node until its checks of /readyz have failed.
 constexpr Duration kLoadBalancerDelay = 2s;
+// After it, a load balancer and Sentinel clients have noticed a new primary.
+constexpr Duration kRedirectionDelay = 1s;
 constexpr Duration kRolePollInterval = 10ms;
 constexpr Duration kPollingReviewInterval = 500ms;
 // The control thread also waits for the sync of a log node, so it polls for longer than a reader.
@@ -174,6 +176,7 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   const TimePoint end_time = get_current_time() + period;
   const TimePoint value_deadline = get_current_time() + kValueFlushTimeout;
   const TimePoint removal_time = get_current_time() + kLoadBalancerDelay;
+  const bool was_primary = node_->get_status().is_primary;
   std::ignore = co_await node_->drain();
   // Without a successor, writes fail until the node has restarted. A primary therefore waits only for its removal
   // from the load balancer and for the connections that are younger than `period`. A follower that subscribes meanwhile
@@ -186,7 +189,13 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   };
   if (period > 0s && keeps_serving())
     spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));
-  while (keeps_serving()) co_await sleep_for(kRolePollInterval);
+  for (TimePoint redirection_time = kNoDeadline; keeps_serving(); co_await sleep_for(kRolePollInterval)) {
+    if (const NodeStatus status = node_->get_status();
+        was_primary && !status.is_primary && !status.primary_address.empty()) {
+      redirection_time = std::min(redirection_time, get_current_time() + kRedirectionDelay);
+    }
+    if (get_current_time() >= redirection_time) server_->get_context().disconnects_writers = true;
+  }
   co_await server_->drain(get_current_time() + kReplyFlushTimeout, value_deadline);
   finished.set_value({});
 }

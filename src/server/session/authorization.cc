@@ -1,8 +1,10 @@
 #include "server/session/authorization.h"
 
 #include <array>
+#include <ranges>
 
 #include "server/resp/reply_writer.h"
+#include "server/session/diagnostic_commands.h"
 
 namespace fstore {
 namespace {
@@ -64,6 +66,18 @@ bool is_allowed_before_login(CommandId command) {
 
 bool may_open_link(const Permissions& permissions) {
   return permissions.has_right(Right::kMonitor) || permissions.has_right(Right::kReplicate);
+}
+
+bool may_exceed_client_limit(const Permissions& permissions) {
+  return std::ranges::any_of(std::views::iota(size_t{0}, kRightNames.size()),
+                             [&](size_t index) { return permissions.has_right(static_cast<Right>(index)); });
+}
+
+bool is_operator_request(const Request& request) {
+  using enum CommandId;
+  constexpr auto kCommands = std::to_array({kReplicate, kLink, kTopology, kIdentify, kPromote});
+  return std::ranges::count(kCommands, request.command->id) > 0 ||
+         is_diagnostic_command(*request.command, request.arguments);
 }
 
 Status check_permissions(const Command& command, Arguments arguments, const Permissions& permissions) {

@@ -13,6 +13,7 @@ constexpr size_t kEntriesPerLock = 256;
 }  // namespace
 
 ClientEntry::~ClientEntry() {
+  if (is_exempt_) --registry_.exempt_count_;
   const MutexLock lock(registry_.mutex_);
   registry_.entries_.erase(id_);
 }
@@ -44,6 +45,11 @@ void ClientEntry::set_login(const Login& login) {
   const MutexLock lock(mutex_);
   login_ = login;
   update_anonymous_entry();
+}
+
+void ClientEntry::exempt_from_client_limit() {
+  is_exempt_ = true;
+  ++registry_.exempt_count_;
 }
 
 void ClientEntry::refresh_login() {

@@ -47,6 +47,8 @@ class ClientEntry {
   void set_login(const Login& login);
   // Lists the connection as anonymous if its user has been deleted or has another password.
   void refresh_login();
+  // Called at most once.
+  void exempt_from_client_limit();
   void record_activity(TimePoint now) { activity_time_.store(now, std::memory_order_relaxed); }
 
   [[nodiscard]] ClientId get_id() const { return id_; }
@@ -64,6 +66,7 @@ class ClientEntry {
 
   std::atomic<TimePoint> activity_time_;
   std::atomic<ClientId> routed_id_ = 0;
+  std::atomic<bool> is_exempt_ = false;
   ClientRegistry& registry_;
   const ClientId id_;
   const TimePoint connection_time_;
@@ -82,6 +85,8 @@ class ClientRegistry {
   std::shared_ptr<ClientEntry> add_client(ClientId id, TimePoint now);
   // In the order of their ids.
   [[nodiscard]] std::vector<std::shared_ptr<ClientEntry>> list_clients() const;
+  // The clients that do not count toward --max-clients.
+  [[nodiscard]] size_t get_exempt_count() const { return exempt_count_; }
   AnonymousConnections& get_anonymous_connections() { return anonymous_connections_; }
   // Of the reports that these clients have requested.
   ReportQueue& get_report_queue() { return reports_; }
@@ -91,6 +96,7 @@ class ClientRegistry {
 
   AnonymousConnections anonymous_connections_;
   ReportQueue reports_;
+  std::atomic<size_t> exempt_count_ = 0;
   mutable Mutex mutex_;
   std::map<ClientId, std::weak_ptr<ClientEntry>> entries_ ABSL_GUARDED_BY(mutex_);
 };

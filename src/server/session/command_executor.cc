@@ -44,7 +44,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
     if (request.closes_connection) final_state_ = SessionState::kClosed;
     return Wait::kNone;
   }
-  if (!authorize_request(request)) return Wait::kNone;
+  if ((is_restricted_ && !admit_restricted_request(request)) || !authorize_request(request)) return Wait::kNone;
   const Command& command = *request.command;
   if (subscriber_ && command.id != CommandId::kQuit && command.id != CommandId::kAuth)
     return execute_subscriber_command(request);
@@ -143,14 +143,37 @@ bool CommandExecutor::authorize_request(const Request& request) {
   return false;
 }
 
+bool CommandExecutor::admit_restricted_request(const Request& request) {
+  const CommandId command = request.command->id;
+  if (command == CommandId::kAuth) return true;
+  const bool is_permitted = login_.is_authenticated() && may_exceed_client_limit(login_.get_permissions());
+  // Tools start with it, but so do some client libraries.
+  if (is_permitted && command == CommandId::kInfo && request.arguments.size() <= 2) return true;
+  if (!is_permitted || !is_operator_request(request)) {
+    reject_for_client_limit();
+    return false;
+  }
+  is_restricted_ = false;
+  client_entry_->exempt_from_client_limit();
+  return true;
+}
+
+void CommandExecutor::reject_for_client_limit() {
+  is_restricted_ = false;
+  ++worker_.context.rejected_connection_count;
+  close_session("max number of clients reached", "ERR");
+}
+
 bool CommandExecutor::needs_reconnection(const Request& request, Refusal refusal) const {
-  if (!request.is_string_command() || request.call_database) return false;
-  if (may_misparse_refusal(*request.command, client_)) return true;
-  // A Sentinel client searches for the primary only after READONLY or a disconnection. A client of rows keeps its
-  // connection, because in an outage of the store a new one could not pass the first-read barrier.
+  if (request.call_database) return false;
+  if (request.is_string_command() && may_misparse_refusal(*request.command, client_)) return true;
+  // A Sentinel client searches for the primary only after READONLY or a disconnection.
   if (refusal != Refusal::kStale) return false;
   const NodeStatus status = worker_.context.node.get_status();
-  return status.is_primary && status.may_be_replaced;
+  if (!status.is_primary || !status.may_be_replaced) return false;
+  // In an outage of the store, a client of rows could not pass the first-read barrier on a new connection.
+  return request.is_string_command() ||
+         (status.is_replaced && !reader_.get_session().is_in_snapshot() && !client_entry_->is_stream());
 }
 
 bool CommandExecutor::refresh_login() {
@@ -392,6 +415,7 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
   const std::string address = client_entry_->get_identity().address;
   Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(
       split_address(address).first, name, *request.password);
+  if (user && is_restricted_ && !may_exceed_client_limit((*user)->permissions)) co_return reject_for_client_limit();
   if (user) {
     login_.set_user(std::move(*user));
     client_entry_->set_login(login_);
@@ -461,6 +485,8 @@ Task<> CommandExecutor::deliver_write_replies() {
   co_await yield_to_executor();  // Leaves the turn that spawned this task, even if the result is ready at once.
   for (PendingWrites& writes = writer_.get_pending_writes(); !writes.is_empty();) {
     co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
+    // A pool behind a TCP proxy reaches the successor only on a new connection.
+    if (worker_.context.disconnects_writers) should_disconnect_writer_ = true;
     reader_.get_session().advance_position(writer_.move_replies(replies_));
     reader_.get_session().record_write_reply(worker_.executor.get_time());
     on_change_();

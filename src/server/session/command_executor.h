@@ -64,6 +64,14 @@ class CommandExecutor {
   // Continues as `login` with `protocol`. Fails unless the earlier requests have left nothing open.
   [[nodiscard]] bool try_rebind(const Login& login, Protocol protocol, ClientId routed_id);
 
+  // The connection exceeds --max-clients. It is closed unless is_operator_request() holds for its first request, apart
+  // from AUTH and INFO. It then no longer counts toward that limit.
+  void restrict_to_operators() { is_restricted_ = true; }
+  [[nodiscard]] bool is_restricted() const { return is_restricted_; }
+  // True if the client would keep sending its writes to a stopping node, until that exits.
+  [[nodiscard]] bool should_disconnect_writer() const { return should_disconnect_writer_; }
+  [[nodiscard]] bool expects_closing_notice() const { return client_.is_python_client; }
+
   // Takes effect once the earlier requests are answered.
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }
   [[nodiscard]] ChannelKind get_channel_kind() const { return channel_kind_; }
@@ -87,6 +95,8 @@ class CommandExecutor {
  private:
   // Returns false after it has rejected the request.
   bool authorize_request(const Request& request);
+  bool admit_restricted_request(const Request& request);
+  void reject_for_client_limit();
   Wait execute_read(Request& request, FirstLookup& lookup, TimePoint now);
   Wait execute_write(const Request& request);
   Wait execute_login(const Request& request);
@@ -123,6 +133,8 @@ class CommandExecutor {
   SessionWorker& worker_;
   ReplyQueue& replies_;
   SessionState final_state_ = SessionState::kOpen;
+  bool is_restricted_ = false;
+  bool should_disconnect_writer_ = false;
   ChannelKind channel_kind_ = ChannelKind::kLog;
   std::unique_ptr<LinkRequest> link_request_;
   Login login_;

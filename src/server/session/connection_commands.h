@@ -21,9 +21,14 @@ struct ClientState {
   Protocol protocol = Protocol::kResp2;
   ClientLibrary library = ClientLibrary::kNone;  // Set by CLIENT SETINFO.
   uint8_t database = 0;                          // Set by SELECT.
+  bool is_python_client = false;                 // It expects kClosingNotice.
   std::string name;
   Term write_term = kAnyTerm;  // Set by CLIENT TERM.
 };
+
+// Follows the last reply of a stopping server, so that a write which crosses the close is known to have had no effect.
+// Stock libraries would mistake it for the reply to a later request, or fail on a reply without a request.
+inline constexpr std::string_view kClosingNotice = "-UNAVAILABLE the server has closed the connection\r\n";
 
 // phpredis 5 leaves most of an error reply to SCAN unread, and then returns each reply for the next command. It sends
 // no CLIENT SETINFO.

@@ -92,6 +92,11 @@ class Session {
     requests_.allow_router_options();
     executor_.get_reader().get_session().ignore_lost_position();
   }
+  // See CommandExecutor for these four.
+  void restrict_to_operators() { executor_.restrict_to_operators(); }
+  [[nodiscard]] bool is_restricted() const { return executor_.is_restricted(); }
+  [[nodiscard]] bool should_disconnect_writer() const { return executor_.should_disconnect_writer(); }
+  [[nodiscard]] bool expects_closing_notice() const { return executor_.expects_closing_notice(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
   ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 

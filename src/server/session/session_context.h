@@ -33,6 +33,8 @@ struct SessionContext : ServerState {
   std::atomic<ClientId> next_client_id = 1;
   // When a client last received bytes while the values of its writes were queued. A stopping node waits for those.
   std::atomic<TimePoint> value_transfer_time = kDistantPast;
+  // Set once the clients of a stopping primary have had time to find its successor.
+  std::atomic<bool> disconnects_writers = false;
   ClientRegistry clients;
   SlowLog slow_log;
   ScanCursors scan_cursors;

@@ -22,9 +22,9 @@ std::optional<SnapshotNameError> check_snapshot_name(const ReadRequest& read, co
 
 void exempt_python_client(Arguments arguments, ClientState& client) {
   constexpr auto kFirstCommand = std::to_array<std::string_view>({"INFO", "server", "snapshot"});
-  if (client.library == ClientLibrary::kRedisPy && std::ranges::equal(arguments, kFirstCommand)) {
-    client.library = ClientLibrary::kNone;
-  }
+  if (!std::ranges::equal(arguments, kFirstCommand)) return;
+  client.is_python_client = true;
+  if (client.library == ClientLibrary::kRedisPy) client.library = ClientLibrary::kNone;
 }
 
 }  // namespace fstore
