@@ -59,6 +59,7 @@ Task<> Adopter::run() {
       tiers_.finish_adoption();
       backoff.reset();
       warming_deadline_.reset();
+      has_warming_failed_ = false;
     } else {
       errors_.report_error(fmt::format("adopting checkpoint {}", root->checkpoint.id), status.error());
       // The checkpoint may have been collected, and only a newer root can tell.
@@ -173,7 +174,7 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
 }
 
 PageTier Adopter::predict_pack_tier() const {
-  if (!tiers_.is_covered()) return PageTier::kStore;
+  if (has_warming_failed_ || !tiers_.is_covered()) return PageTier::kStore;
   if (disk_ == nullptr) return PageTier::kPeer;
   const DiskCacheStatistics disk = disk_->get_statistics();
   return disk.capacity_bytes > 0 && !disk.is_suspended && disk.owned_bytes >= disk.live_bytes ? PageTier::kDisk
@@ -229,6 +230,10 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
     warmed = make_error(ErrorCode::kUnavailable, "timeout while warming pages");
   }
 
+  // A warmer that has relied on the disk has rebuilt no page, so the next attempt does.
+  if (!warmed && !std::exchange(has_warming_failed_, true) && warmer.get_pack_tier() == PageTier::kDisk) {
+    co_return tl::unexpected(warmed.error());
+  }
   // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits. The
   // next attempt then cannot read the manifests. If it can, the store works, and the deadline applies.
   const bool can_wait = !is_last_attempt && snapshot.get_overlay_bytes() < overlay_limit_bytes_ / 2;

@@ -62,6 +62,7 @@ class Adopter {
   size_t overlay_limit_bytes_;
   Duration warming_timeout_;
   std::optional<TimePoint> warming_deadline_;  // Shared by all attempts since the last adoption.
+  bool has_warming_failed_ = false;            // In one of those attempts.
   std::atomic<uint64_t> missing_sequence_ = UINT64_MAX;
   RootBacklog root_backlog_{roots_, warming_timeout_};
   std::atomic<uint64_t> awaited_sequence_ = 0;  // The log before it is applied although the overlay is full.

@@ -36,6 +36,7 @@ class CheckpointWarmer {
   Task<> read_arrived_pages(Duration pacing_period);
   // `changes` is the union of all the manifests.
   Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline, Duration pacing_period = {});
+  [[nodiscard]] PageTier get_pack_tier() const { return new_page_fetcher_.get_pack_tier(); }
   [[nodiscard]] bool has_skipped_pages() const { return new_page_fetcher_.has_skipped_pages(); }
   // Called after the adoption.
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);

@@ -168,6 +168,34 @@ TEST_F(AdopterTest, NodeWithDiskWarmsPagesOfArrivedPacksWhileAnotherIsLate) {
   EXPECT_GT(cache.get_used_bytes(), used_bytes + 48 * kKiB);
 }
 
+class UndeliveredPackTest : public AdopterTest {
+ protected:
+  void expect_warm_adoption(StoreFault fault) {
+    options_.node.primary.checkpoint.retention = 10min;  // No relocation, whose interior pages are fetched.
+    start_cluster();
+    get_node(1).attach_disk(64 * kMiB);
+    restart_node(1);
+    commit_write({"TABLE.CREATE", "large"});
+    fill_table("large", 20'000, 'a');  // The missing packs hardly lower the disk's coverage.
+    fill_table("t", 10, 'a');
+    wait_for_merges();
+    run_for(2s);
+    scan_table(1, "t");
+    inject_fault(1, kGet, "packs/", fault);
+    for (const char fill : {'b', 'c'}) {
+      fill_table("t", 1, fill);
+      wait_for_checkpoint();
+      ASSERT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint == get_snapshot(0)->checkpoint; }, 15s));
+      ASSERT_EQ(count_uncached_roots("t"), 0);
+      EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
+    }
+  }
+};
+
+TEST_F(UndeliveredPackTest, NodeWithDiskRebuildsPagesOfFailingPack) { expect_warm_adoption(kFailRequest); }
+
+TEST_F(UndeliveredPackTest, NodeWithDiskRebuildsPagesOfStalledPack) { expect_warm_adoption(kHoldRequest); }
+
 TEST_F(AdopterTest, FullCacheWarmsOnlyTablesThatClientsRead) {
   options_.node.memory_cache_bytes = 512 * kKiB;
   start_cluster();
