@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.client import ErrorReply, get_error_code
+from harness.clock import preload_clock_library
 from harness.router import start_router
 from harness.transfer import run_successfully
 from harness.waiting import wait_until
@@ -168,3 +169,16 @@ def test_time_to_live_counts_down_without_writes_except_in_a_snapshot(cluster):
         first_reply = client.read("ROW.TTL", "redis:0", "cart")
         time.sleep(0.01)
         assert client.read("ROW.TTL", "redis:0", "cart") == first_reply
+
+
+def test_follower_with_slow_clock_and_no_primary_refuses_overdue_row(cluster, tmp_path):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary()
+    preload_clock_library(cluster, tmp_path)(-60)
+    follower = cluster.start_follower()
+    overdue_time = write_token(primary.connect())
+    primary.kill()
+    sleep_until(overdue_time + 1.1)  # The store's clock has whole seconds.
+    client = follower.connect()
+    assert client.read_latest("ROW.GET", "redis:0", "kept") == b"value"
+    assert_token_is_not_served(client)

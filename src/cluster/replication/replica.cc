@@ -8,8 +8,10 @@ namespace fstore {
 void certify_freshness(const Replica& replica, const Freshness& freshness) {
   const TimePoint now = get_current_time();
   const std::optional<TimeRange> store_time = replica.store.get_dates().find_range(now);
-  replica.engine.get_expiry_clock().record_reading(
-      now, std::min<uint64_t>(get_wall_time_ms(), store_time ? store_time->max_ms : UINT64_MAX));
+  // The primary reads the store's clock too, but not this node's.
+  uint64_t clock_ms = get_wall_time_ms();
+  if (store_time) clock_ms = std::max<uint64_t>(std::min<uint64_t>(clock_ms, store_time->max_ms), store_time->min_ms);
+  replica.engine.get_expiry_clock().record_reading(now, clock_ms);
   replica.engine.certify_freshness(freshness);
 }
 
