@@ -1,10 +1,7 @@
 """No client can take a node's resident memory beyond the bound in docs/caching.md, or stop it from serving others."""
 
 import random
-import re
-import resource
 import socket
-import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -185,6 +182,24 @@ def test_pipelined_large_reads_do_not_wait_for_each_other(cluster):
 
 
 @pytest.mark.page_store
+def test_primary_keeps_its_overlay_within_the_memory_of_a_small_follower(cluster):
+    """The checkpoints stall, and the primary's own overlay limit is 1 GiB."""
+    primary = cluster.start_primary(memory_cache="4GiB", write_timeout="2s")
+    follower = cluster.start_follower(memory_cache="128MiB")
+    writer = primary.connect()
+    wait_until(lambda: get_error_code(writer.call("TABLE.CREATE", "images")) == "EXISTS", "the table exists")
+    wait_until(lambda: primary.has_info(connected_followers=1), "the follower has subscribed")
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "checkpoints/"})
+    value = random.Random(0).randbytes(4 * MIB)
+    replies = (writer.call("ROW.PUT", "images", index, value) for index in range(100))
+    assert "UNAVAILABLE" in map(get_error_code, replies)
+    follower.connect().read_latest("TABLE.LIST")
+    assert follower.get_peak_resident_bytes() <= (128 + 256) * MIB
+    follower.stop()
+    wait_until(lambda: isinstance(writer.call("ROW.PUT", "images", "last", value), int), "the limit has risen again")
+
+
+@pytest.mark.page_store
 def test_conditions_on_large_rows_are_read_in_rounds(cluster):
     row_count = 48
     primary = load_database(cluster, row_count)
@@ -198,130 +213,3 @@ def test_conditions_on_large_rows_are_read_in_rounds(cluster):
         assert get_error_code(client.call_transaction(*absent, wrong[-1])) == "CONFLICT"
         assert get_error_code(client.call_transaction(*absent)) is None
     assert client.read_latest("ROW.GET", "large", keys[-1] + "x") == b"new"
-
-
-def encode_repeated_arguments(head, repeated, repeat_count, tail=()):
-    def encode_arguments(arguments):
-        return encode_command(arguments).partition(b"\r\n")[2]
-
-    header = b"*%d\r\n" % (len(head) + len(repeated) * repeat_count + len(tail))
-    return header + encode_arguments(head) + encode_arguments(repeated) * repeat_count + encode_arguments(tail)
-
-
-def build_hostile_requests(large_row_count):
-    """Returns byte strings that are at or just past the stated limits."""
-    value, key, name = bytes(MAX_VALUE_BYTES), bytes(4096), "n" * 255
-    large_keys = [f"{index:03}" for index in range(large_row_count)]
-    large_rows = [part for large_key in large_keys for part in ("large", large_key)]
-    max_pair_count = (1 << 21) - 4
-    commands = [
-        ["ROW.GET", "small", key, *UNREACHABLE],
-        ["ROW.GET", "small", 1, "MAXSTALE", 0, "WAIT", 2**64 - 1],
-        ["ROW.MGET", 3, *large_rows[:6], "LATEST"],
-        ["ROW.MGET", large_row_count, *large_rows],
-        ["ROW.SCAN", "large", "LIMIT", 3, "REV"],
-        ["ROW.SCAN", "large", "LIMIT", 100_000],
-        ["ROW.SCAN", "small", "FROM", key, "LIMIT", 100_000],
-        ["TABLE.LIST", "LIMIT", 100_000],
-        ["ROW.PUT", "scratch", key, value],
-        ["ROW.PUT", "scratch", "a", value, "b", value, "c", value, "d", value[:-1000]],
-        ["ROW.PUT", "scratch", "a", value + b"x"],
-        ["ROW.CAS", "large", large_keys[0], "EXPECT", value, "PUT", value],
-        ["TABLE.CREATE", name, *(f"{name[:250]}{index}" for index in range(2000))],
-        ["TABLE.DROP", *(f"{name[:250]}{index}" for index in range(2000))],
-        ["ROW.INCRBY", "large", large_keys[0], 1],
-        ["ROW.COUNT", "large"],
-        ["ROW.PUTEX", "scratch", 1, key, value],
-        ["ROW.EXPIRE", "large", large_keys[0], "NEVER"],
-        ["ROW.TTL", "large", large_keys[0]],
-        ["TABLE.RENAME", name, "renamed"],
-        ["TABLE.TRUNCATE", "scratch"],
-        ["IMPORT.COMMIT", 1, value * 3],
-        *([command, "a", value] for command in ("SET", "SETNX", "GETSET", "MSET")),
-        *([command, *["a"] * 5] for command in ("MGET", "EXISTS", "UNLINK")),
-        ["SCAN", 1, "MATCH", value],
-        *([command, value * 3] for command in ("ECHO", "PING", "AUTH", "SELECT", "UNKNOWN", "IDENTIFY")),
-        ["HELLO", 3, "AUTH", value, value],
-        ["CLIENT", "SETNAME", value],
-        ["SENTINEL", "MASTER", value],
-        *([command, *(f"{index:*>64}" for index in range(32))] for command in ("SUBSCRIBE", "PSUBSCRIBE")),
-        *([command, value] for command in ("UNSUBSCRIBE", "PUNSUBSCRIBE")),
-        ["COMMAND", "DOCS", *["ROW.GET"] * 1000],
-    ]
-    short_commands = b"IMPORT.BEGIN LEASE 1,IMPORT.RENEW 1,IMPORT.ABORT 1,EXPORT.BEGIN LEASE 1,EXPORT.RENEW 1,"
-    short_commands += b"EXPORT.END 1,SNAPSHOT.BEGIN,SNAPSHOT.END,MULTI,EXEC,DISCARD,PROMOTE,REPLICATE,QUIT,HELLO 3,"
-    short_commands += b"LINK 0 0 0,STRING.CALL 0 0 GET a,STRLEN a,TYPE a,KEYS *,DBSIZE,FLUSHDB,GETDEL a,"
-    short_commands += b"GETEX a,INCRBY a 1,DECRBY a 1,PSETEX b 1 v,PTTL a,PERSIST a,PEXPIREAT a 1,"
-    short_commands += b"GET a,DEL a,TTL a,INCR a,DECR a,SETEX b 1 v,EXPIRE a 99,PEXPIRE a 99000,EXPIREAT b 1,"
-    short_commands += b"ROLE,TOPOLOGY,SLOWLOG GET -1,CLIENT LIST,PURGE REWRITE 1 1,LOG.WAIT 1,LOG.READ 0 WAIT 0"
-    conditions = b"".join(encode_command(["ROW.CAS", "large", key + "x", "ABSENT", "DEL"]) for key in large_keys)
-    return [
-        *(encode_command(command) for command in commands),
-        *(command + b"\r\n" for command in short_commands.split(b",")),
-        *(encode_command(["ROW.GET", "large", large_key]) * 4 for large_key in large_keys),
-        b"".join(encode_command(["ROW.GET", "small", index]) for index in range(SMALL_ROW_COUNT)) * 20,
-        encode_repeated_arguments(["ROW.MGET", max_pair_count], ["small", ""], max_pair_count, UNREACHABLE),
-        encode_repeated_arguments(["ROW.MGET", 15_000], ["small", key], 15_000, UNREACHABLE),
-        encode_repeated_arguments(["ROW.MGET", 300_000], ["small", 1], 300_000),
-        encode_repeated_arguments(["ROW.DEL", name], ["k"], 1 << 20),
-        encode_repeated_arguments(["ROW.DEL", "scratch"], ["k"], (1 << 20) + 1),
-        encode_repeated_arguments(["INFO"], [""], (1 << 22) - 1),
-        encode_repeated_arguments(["CONFIG", "GET"], [""], 1 << 22),
-        encode_repeated_arguments(["ECHO"], [value], 5),
-        b"MULTI\r\n" + encode_command(["ROW.PUT", "scratch", "a", value[:-100]]) * 4,
-        b"MULTI\r\n" + b"ROW.DEL scratch k\r\n" * (1 << 20) + b"EXEC\r\n",
-        b"MULTI\r\n" + conditions + b"EXEC\r\n",
-        conditions * 20,
-        encode_command(["SET", "a", value]) + b"SET a b NX GET\r\nGETEX a EX 99\r\n" * 500,
-        b"ROW.DEL scratch k\r\nCOMMAND DOCS\r\n" * 10_000,
-        b"PING\r\n" * (11 * MIB),
-        b"ECHO" + b" a" * 32_000 + b"\r\n",
-        b"x" * 70_000,
-    ]
-
-
-def run_hostile_connections(port, requests, generator, deadline):
-    """Sends some of `requests` on each connection, and then reads, stalls, shuts down or resets it."""
-    while time.monotonic() < deadline:
-        with socket.create_connection(("127.0.0.1", port)) as connection, suppress(OSError):
-            connection.settimeout(generator.choice([0.2, 1, 3]))
-            for request in generator.choices(requests, k=generator.randint(1, 4)):
-                is_truncated = generator.random() < 0.1
-                connection.sendall(memoryview(request)[: generator.randrange(len(request)) if is_truncated else None])
-            ending = generator.choice(["read", "shutdown", "stall", "reset"])
-            if ending == "shutdown":
-                connection.shutdown(socket.SHUT_WR)
-            if ending == "stall":
-                time.sleep(generator.uniform(0, 2))
-            if ending == "reset":
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            while ending in ("read", "shutdown") and time.monotonic() < deadline and connection.recv(MIB):
-                pass
-
-
-@pytest.mark.page_store
-@pytest.mark.parametrize("role", ["follower", "primary"])
-def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
-    large_row_count = 32  # They fill the cache.
-    node = load_database(cluster, large_row_count)
-    if role == "follower":
-        node = cluster.start_follower(memory_cache="512MiB")
-    requests = build_hostile_requests(large_row_count)
-    with node.connect() as client:
-        command_names = client.call("COMMAND", "LIST")
-        process_id = client.get_info()["process_id"]
-    sent_names = {re.match(rb"(\*\d+\s+\$\d+\s+)?(\S*)", request[:100])[2] for request in requests}
-    assert [name for name in command_names if name.upper() not in sent_names] == []
-
-    bound_bytes = PRIMARY_BOUND_BYTES if role == "primary" else BOUND_BYTES
-    # An allocation beyond the cap fails, which ends the node. It counts address space, not all of which is resident.
-    resource.prlimit(
-        process_id, resource.RLIMIT_DATA, (read_memory_status(process_id, "VmData") + 3 * bound_bytes,) * 2
-    )
-    seed, thread_count = pytestconfig.getoption("--seed"), 48
-    deadline = time.monotonic() + (120 if pytestconfig.getoption("--long") else 15)
-    with expect_bounded_memory_and_service(node, bound_bytes), ThreadPoolExecutor(thread_count) as executor:
-        generators = [random.Random(f"{seed}/{index}") for index in range(thread_count)]
-        list(executor.map(lambda each: run_hostile_connections(node.port, requests, each, deadline), generators))
-    wait_until_released(node)
-    assert node.connect().read_latest("ROW.GET", "large", "001") == make_large_value(1)

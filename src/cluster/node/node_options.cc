@@ -17,6 +17,12 @@ Root NodeOptions::make_new_root(uint64_t database_id) const {
           .key_namespace = new_database_key_namespace};
 }
 
+uint64_t NodeOptions::get_max_overlay_bytes() const {
+  if (role == StartupRole::kCacheOnly) return UINT64_MAX;
+  // No follower takes a primary below the default limit.
+  return std::max(memory_cache_bytes / 4 * 3, PrimaryOptions().overlay_limit_bytes);
+}
+
 PrimaryOptions NodeOptions::get_primary_options() const {
   PrimaryOptions options = primary;
   CheckpointOptions& checkpoint = options.checkpoint;

@@ -25,6 +25,8 @@ struct NodeOptions {
   [[nodiscard]] Root make_new_root(uint64_t database_id) const;
   // `primary`, with the limits that follow from the memory.
   [[nodiscard]] PrimaryOptions get_primary_options() const;
+  // The highest overlay limit of a primary that this node can follow within its memory.
+  [[nodiscard]] uint64_t get_max_overlay_bytes() const;
 
   StartupRole role = StartupRole::kFollower;
   std::string advertise_address;

@@ -211,7 +211,8 @@ void RoleDriver::create_follower() {
   if (components_.follower) return;
   components_.follower = std::make_unique<Follower>(
       replica_, environment_.transport, log_, verifier_,
-      SubscriberInfo{options_.advertise_address, responder_.get_node_id(), kNewestStoredFormat});
+      SubscriberInfo{options_.advertise_address, responder_.get_node_id(), kNewestStoredFormat, replica_.is_cache_only,
+                     options_.get_max_overlay_bytes()});
 }
 
 void RoleDriver::start_leading(const Leadership& leadership) {

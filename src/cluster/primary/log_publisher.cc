@@ -39,9 +39,17 @@ std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
   for (const auto& subscriber : subscribers_) {
     if (!subscriber->is_streaming()) continue;
     subscribers.push_back({subscriber->address, subscriber->hello.node_id, subscriber->hello.newest_stored_format,
-                           subscriber->first_sequence == StartStream::kNoLog});
+                           subscriber->first_sequence == StartStream::kNoLog, subscriber->hello.max_overlay_bytes});
   }
   return subscribers;
+}
+
+uint64_t LogPublisher::get_max_overlay_bytes() const {
+  uint64_t byte_count = UINT64_MAX;
+  for (const auto& subscriber : subscribers_) {
+    if (subscriber->is_streaming()) byte_count = std::min(byte_count, subscriber->hello.max_overlay_bytes);
+  }
+  return byte_count;
 }
 
 void LogPublisher::record_log_write(Duration duration) {

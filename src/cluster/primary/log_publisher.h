@@ -24,6 +24,8 @@ class LogPublisher {
   void add_subscriber(std::unique_ptr<Channel> channel, SharedBytes first_message);
   // Only those whose stream has started, which excludes those that use a copy of the store.
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
+  // The lowest Hello::max_overlay_bytes among those.
+  [[nodiscard]] uint64_t get_max_overlay_bytes() const;
   // When a subscriber whose stream has started last sent a probe.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
   void record_takeover_progress() { progress_time_ = get_current_time(); }

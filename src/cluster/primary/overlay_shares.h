@@ -45,6 +45,10 @@ class OverlayShares {
 
   explicit OverlayShares(size_t limit_bytes) : limit_bytes_(static_cast<int64_t>(limit_bytes)) {}
 
+  [[nodiscard]] size_t get_limit_bytes() const { return static_cast<size_t>(limit_bytes_); }
+  // It may be below the reserved bytes.
+  void set_limit_bytes(size_t limit_bytes) { limit_bytes_ = static_cast<int64_t>(limit_bytes); }
+
   // A write may exceed its owner's share, or the limit itself, if much of the share is unused and the overlay is within
   // the limit. The excess does not count against small writes, so the overlay stays below twice the limit plus one
   // write.

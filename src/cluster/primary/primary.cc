@@ -131,6 +131,9 @@ Task<> Primary::schedule_cuts() {
   TimePoint due_time = get_current_time() + interval;
   for (uint64_t cut_bytes = 0;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
     full_store_gate_.update_state(feedback_->reclamation_time);
+    // Each follower holds all log after the newest checkpoint too.
+    const size_t overlay_limit_bytes = std::min(options_.overlay_limit_bytes, publisher_.get_max_overlay_bytes());
+    sequencer_.set_overlay_limit(overlay_limit_bytes);
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const LogPoint& last_cut =
         snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
@@ -148,8 +151,8 @@ Task<> Primary::schedule_cuts() {
         snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
     if (now >= due_time || has_new_lease ||
         snapshot->point.next_slot.sequence >= last_cut.next_slot.sequence + kMaxTailSegmentCount / kEarlyCutDivisor ||
-        sequencer_.get_sequenced_bytes() - cut_bytes >= options_.overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
-        snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
+        sequencer_.get_sequenced_bytes() - cut_bytes >= overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
+        snapshot->memtables.front()->get_byte_count() >= overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();
       cut_bytes = sequencer_.get_sequenced_bytes();
       const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;

@@ -516,6 +516,12 @@ const TableNames* Sequencer::find_batch_names() const {
   return names;
 }
 
+void Sequencer::set_overlay_limit(size_t byte_count) {
+  const bool has_grown = byte_count > overlay_shares_.get_limit_bytes();
+  overlay_shares_.set_limit_bytes(byte_count);
+  if (has_grown) checkpoint_waiters_.notify_all();
+}
+
 Task<> Sequencer::release_checkpointed_overlay() {
   Signal& published = replica_.engine.get_checkpoint_signal();
   for (uint64_t checkpoint_id = 0;;) {

@@ -50,6 +50,7 @@ class Sequencer {
   // The write timeout counts from `start_time`. `term` is only kept for a write that is returned.
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
                     TimePoint start_time = get_current_time(), Term term = 0, Position token = 0);
+  void set_overlay_limit(size_t byte_count);
   // The names after the next batch to commit, or null if it changes no schema.
   [[nodiscard]] const TableNames* find_batch_names() const;
   // Called after the engine has applied a committed batch.

@@ -100,7 +100,8 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   };
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary();
-  channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
+  channel.send_message(encode_message(
+      Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types(), self_.max_overlay_bytes}));
   if (stream.primary.accepts_message(PositionRequest::kType)) {
     stream.parallel_prover.emplace(log_, replica_.freshness, [this, &stream](const ProbeReply& reply) {
       stream.is_verified ? handle_message(stream, reply) : apply_proof(stream, reply);

@@ -41,12 +41,13 @@ struct Hello {
   NodeId node_id = 0;
   StoredFormat newest_stored_format = StoredFormat::k1;
   std::vector<MessageType> accepted_types;
+  uint64_t max_overlay_bytes = UINT64_MAX;  // That a follower's memory holds. Version 0.5.0 sends none.
 
   [[nodiscard]] bool accepts_message(MessageType type) const {
     return type < MessageType::kHello || std::ranges::count(accepted_types, type) > 0;
   }
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.node_id, self.newest_stored_format, self.accepted_types);
+    archive(self.node_id, self.newest_stored_format, self.accepted_types, self.max_overlay_bytes);
   }
 };
 

@@ -13,6 +13,7 @@ struct SubscriberInfo {
   NodeId node_id = 0;
   StoredFormat newest_stored_format = StoredFormat::k1;
   bool is_cache_only = false;
+  uint64_t max_overlay_bytes = UINT64_MAX;
 };
 
 }  // namespace fstore
