@@ -13,7 +13,7 @@ That wait precedes the write's first reservation: a write whose own pages cause 
 **Cost.** One client has at most the memory for conditions in flight, plus one write, which bounds its rate of large `EXPIRE`s.
 
 **Follow-up.** A second independent tester showed the same stall, of 2.7 to 6.7 s, with transactions that conflict after a `ROW.EXPIRE`: the first validation copied the value, and only a successful one was charged.
-Now each validation before the reservation copies no value over 1 KiB. A later `ROW.CAS` of the rewritten key would then compare with an empty value. That gives the right verdict unless it expects
-an empty value or one over 1 KiB, so only such a transaction still copies at once, and can still cause the stall.
+Now each validation before the reservation copies no value over 1 KiB. A later `ROW.CAS` of the rewritten key would then compare with an empty value. Transactions that expect
+an empty value or one over 1 KiB therefore still copied at once, and could cause the stall. Now such a condition compares with the row from which the value would have been copied, and a row of the transaction itself is not copied.
 
 **Tests.** The three tests of pipelines, `test_conflicting_transactions_copy_no_value` and `test_condition_sees_the_value_that_its_transaction_has_rewritten` in `tests/integration/test_old_values.py`.

@@ -69,7 +69,12 @@ def test_write_does_not_wait_for_receiver_of_old_values(cluster, unreceived_coun
     assert all(receiver.receive() == value for _ in keys)
 
 
-def test_conflicting_transactions_copy_no_value(cluster):
+@pytest.mark.parametrize(
+    ("key", "expected_value"),
+    [("version", b"1"), ("home", b""), ("home", bytes(1100))],
+    ids=["other", "empty", "large"],
+)
+def test_conflicting_transactions_copy_no_value(cluster, key, expected_value):
     """A copy for each transaction would be 250 GiB, which takes longer than the write timeout."""
     client = cluster.start_primary(**NODE_OPTIONS).connect()
     client.write("TABLE.CREATE", "pages")
@@ -77,7 +82,7 @@ def test_conflicting_transactions_copy_no_value(cluster):
     transaction = [
         ["MULTI"],
         *[["ROW.EXPIRE", "pages", "home", 3_600_000]] * 2,
-        ["ROW.CAS", "pages", "version", "EXPECT", "1", "PUT", "2"],
+        ["ROW.CAS", "pages", key, "EXPECT", expected_value, "PUT", "2"],
         ["EXEC"],
     ]
     replies = client.call_pipelined(8000 * transaction)
@@ -91,9 +96,18 @@ def test_condition_sees_the_value_that_its_transaction_has_rewritten(cluster, va
     client.write("TABLE.CREATE", "pages")
     client.write("ROW.PUT", "pages", "home", value)
     expire = ["ROW.EXPIRE", "pages", "home", 3_600_000]
-    for expected, error_code in [(b"", "CONFLICT"), (b"other", "CONFLICT"), (value, None)]:
-        reply = client.call_transaction(expire, ["ROW.CAS", "pages", "home", "EXPECT", expected, "PUT", "new"])
-        assert get_error_code(reply) == error_code
+    other_value = os.urandom(value_bytes)
+    for commands, new_value in [
+        ([expire], value),
+        ([expire, expire], value),
+        ([expire, ["ROW.PUT", "pages", "home", other_value], expire], other_value),
+    ]:
+        for expected in [b"", b"other", value, other_value]:
+            compare = ["ROW.CAS", "pages", "home", "EXPECT", expected, "PUT", value]
+            reply = client.call_transaction(*commands, compare)
+            assert get_error_code(reply) == (None if expected == new_value else "CONFLICT")
+    client.call_transaction(expire, expire)
+    assert client.read("ROW.GET", "pages", "home").result == value
 
 
 def test_pipeline_of_expire_copies_no_value_that_it_does_not_write(cluster):

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <ranges>
-#include <set>
 
 #include "admission/tenant_prefix.h"
 #include "admission/turn_scheduler.h"
@@ -72,19 +71,6 @@ std::optional<WriteResult> find_prefix_conflict(const Transaction& transaction, 
                                    mutation.key)};
   }
   return std::nullopt;
-}
-
-// A validation that copies no value over `max_copied_bytes` rewrites such a row with an empty value. Returns true if a
-// later condition of `transaction` could then have the wrong verdict.
-bool may_compare_uncopied_value(const Transaction& transaction, size_t max_copied_bytes) {
-  if (transaction.size() == 1) return false;
-  std::set<std::string_view> rewritten_keys;
-  return std::ranges::any_of(transaction, [&](const Mutation& mutation) {
-    if (mutation.update.action == RowUpdate::Action::kSetDeadline) rewritten_keys.insert(mutation.key);
-    return mutation.type == Mutation::Type::kExpectValue &&
-           (mutation.value.empty() || mutation.value.size() > max_copied_bytes) &&
-           rewritten_keys.contains(mutation.key);
-  });
 }
 
 // An excess can last until a slow client has received its old values. It is charged to a separate flow, so that the
@@ -198,8 +184,6 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
   // Until its old values are reserved, a validation only measures the large ones, as a prefetch does. So a transaction
   // that fails copies none.
   conditions.set_prefetching(true);
-  if (write.size.reads_rows && may_compare_uncopied_value(write.transaction, conditions.get_max_copied_bytes()))
-    conditions.set_prefetching(false);
   while (true) {
     std::optional<OverlayShares::Reservation> overlay =
         overlay_shares_.try_reserve({write.request.tenant, client.id}, write.size.overlay_bytes);
@@ -287,14 +271,11 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, 
   FSTORE_CO_RETURN_IF_ERROR(preparation_permit);
   record_rare_branch("transaction validated in slices");
   update_time();
-  // Otherwise a row that an early slice has read could expire before the transaction's position.
-  is_log_time_held_ = write.size.reads_rows;
   TransactionPreparation preparation(write.transaction, write.size, replica_.slices.cost, schema_, uncommitted_rows_,
                                      conditions);
   preparation_ = &preparation;
   const absl::Cleanup end_preparation = [this] {
     preparation_ = nullptr;
-    is_log_time_held_ = false;
     preparation_ended_.notify_all();
   };
   // The first pause lets the writes proceed that the previous preparation has held up.
@@ -410,9 +391,8 @@ Position Sequencer::append_record(const LogRecord& record) {
 uint64_t Sequencer::update_time() {
   const TimePoint now = get_current_time();
   const WriteTime time = clock_.read_time({now, get_wall_time_ms(), replica_.store.get_dates().find_range(now)});
-  // Before the first deadline, the clock may run backward, and no row can expire.
-  schema_.time =
-      time_ = {is_log_time_held_ && logged_time_ms_ > 0 ? time_.log_time_ms : time.log_time_ms, time.clock_ms};
+  const bool is_held = preparation_ != nullptr && !preparation_->allows_log_time(time.log_time_ms);
+  schema_.time = time_ = {is_held ? time_.log_time_ms : time.log_time_ms, time.clock_ms};
   return time_.log_time_ms;
 }
 

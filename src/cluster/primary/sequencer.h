@@ -176,7 +176,6 @@ class Sequencer {
   uint64_t logged_time_ms_;
   LogClock clock_{logged_time_ms_};
   WriteTime time_{logged_time_ms_};
-  bool is_log_time_held_ = false;
   size_t expirer_bytes_ = 0;  // Of its uncommitted records.
 
   OverlayShares overlay_shares_;

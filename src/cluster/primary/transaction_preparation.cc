@@ -38,6 +38,7 @@ void TransactionPreparation::validate_slice(const Snapshot& snapshot) {
     if (mutation.type == Type::kRenameTable) lock_name(mutation.value, Lock::kName);
   }
   validator_.get_next_table_id() = schema_.next_table_id;
+  validator_.advance_log_time(schema_.time.log_time_ms);
   const bool continues = validator_.apply_mutations(remaining_mutations_.first(count), snapshot);
   schema_.next_table_id = validator_.get_next_table_id();
   remaining_mutations_ = remaining_mutations_.subspan(count);

@@ -9,7 +9,8 @@ namespace fstore {
 //
 // The result is that of a validation at the end, because each slice locks what it has used: a name against schema
 // changes, a table whose rows it has read against all writes, and the leases. A prefix whose other tables it drops is
-// locked like a name. The other schema changes are repeated on the validator's copy of the names.
+// locked like a name. The other schema changes are repeated on the validator's copy of the names. The log time must not
+// pass the deadline of a row that it has read.
 class TransactionPreparation {
  public:
   // It takes the ids of the new tables from `schema`. `transaction` begins no lease, which would need the next id at
@@ -21,6 +22,9 @@ class TransactionPreparation {
   bool prepare_slice(const Snapshot& snapshot);
   // If true, `other` must not be sequenced before this transaction.
   [[nodiscard]] bool conflicts_with(const Transaction& other) const;
+  [[nodiscard]] bool allows_log_time(uint64_t log_time_ms) const {
+    return !has_expired(validator_.get_min_read_deadline_ms(), log_time_ms);
+  }
   // Called for each record that is sequenced meanwhile.
   void note_record(const LogRecord& record);
   // As validate_transaction(). Called once, when the preparation is complete.

@@ -63,7 +63,10 @@ bool drop_other_tables(Validation& validation, size_t max_table_count) {
 
 TransactionValidator::TransactionValidator(size_t max_operation_count, const Schema& schema,
                                            const RowIndex& uncommitted_rows, ConditionReader& conditions)
-    : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), conditions_(conditions) {
+    : resolved_{{}, schema},
+      uncommitted_rows_(uncommitted_rows),
+      conditions_(conditions),
+      read_log_time_ms_(schema.time.log_time_ms) {
   resolved_.record.reserve(max_operation_count);  // own_rows_ points into the record, so it must not reallocate.
 }
 
@@ -150,11 +153,23 @@ void TransactionValidator::apply_update(const Mutation& mutation, OldRow row) {
       resolved_.record.push_back({OperationType::kDeleteRow, *named_table_, mutation.key});
       break;
     case kSetDeadline:
-      resolved_.buffers.push_front(mutation.update.returns_value ? row.value : std::exchange(row.value, {}));
-      put_row(mutation.key, resolved_.buffers.front(), get_time().resolve_deadline(mutation.expiry));
+      rewrite_row(mutation, row);
   }
   if (mutation.update.returns_value) report.old_value = std::move(row.value);
   if (mutation.update.adds_report) resolved_.result.row_reports.push_back(std::move(report));
+}
+
+// evaluate_on_newest_row() has just found `row`.
+void TransactionValidator::rewrite_row(const Mutation& mutation, OldRow& row) {
+  const Operation* own_put =
+      own_rows_.find_operation(*named_table_, mutation.key);  // NOLINT(bugprone-unchecked-optional-access)
+  const bool is_uncopied = own_put != nullptr ? uncopied_puts_.contains(own_put) : row.value.size() < row.value_bytes;
+  if (own_put == nullptr)
+    resolved_.buffers.push_front(mutation.update.returns_value ? row.value : std::exchange(row.value, {}));
+  put_row(mutation.key, own_put != nullptr ? own_put->value : resolved_.buffers.front(),
+          get_time().resolve_deadline(mutation.expiry));
+  if (is_uncopied && resolved_.record.back().type == OperationType::kPutRow)
+    uncopied_puts_.insert(&resolved_.record.back());
 }
 
 void TransactionValidator::count_copied_bytes(size_t byte_count) {
@@ -235,15 +250,24 @@ ConditionResult TransactionValidator::evaluate_on_newest_row(TableId table, cons
                                                              const Snapshot& snapshot) {
   while (indexed_count_ < resolved_.record.size()) own_rows_.add_operation(resolved_.record[indexed_count_++]);
   const Operation* operation = own_rows_.find_operation(table, condition.key);
-  if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, condition.key);
-  if (operation != nullptr)
+  if (operation != nullptr && (condition.type != Type::kExpectValue || !uncopied_puts_.contains(operation)))
     return evaluate_condition(condition, operation->get_row(), get_time(), conditions_.get_max_copied_bytes());
+  ConditionResult result = evaluate_on_earlier_row(table, condition, snapshot);
+  min_read_deadline_ms_ = std::min(min_read_deadline_ms_, result.old_row.deadline_ms);
+  return result;
+}
+
+ConditionResult TransactionValidator::evaluate_on_earlier_row(TableId table, const Mutation& condition,
+                                                              const Snapshot& snapshot) {
+  const WriteTime time{read_log_time_ms_, get_time().clock_ms};
+  if (const Operation* operation = uncommitted_rows_.find_operation(table, condition.key))
+    return evaluate_condition(condition, operation->get_row(), time, conditions_.get_max_copied_bytes());
   const Operation* attachment = own_rows_.find_attachment(table);
   if (attachment == nullptr) attachment = uncommitted_rows_.find_attachment(table);
-  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition, get_time());
+  if (attachment == nullptr) return conditions_.check_condition(snapshot, table, condition, time);
   Snapshot imported;  // The table is not in `snapshot` yet.
   imported.apply_schema_change(*attachment);
-  return conditions_.check_condition(imported, table, condition, get_time());
+  return conditions_.check_condition(imported, table, condition, time);
 }
 
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,

@@ -69,6 +69,10 @@ class TransactionValidator {
   void apply_earlier_schema_change(const Operation& operation) { resolved_.apply_schema_change(operation); }
   // Other records can take ids between two calls of apply_mutations().
   TableId& get_next_table_id() { return resolved_.schema.next_table_id; }
+  // The following mutations see the rows of other records as they are at this later time.
+  void advance_log_time(uint64_t log_time_ms) { read_log_time_ms_ = log_time_ms; }
+  // The earliest deadline among those rows that it has found. The result holds until the log time passes it.
+  [[nodiscard]] uint64_t get_min_read_deadline_ms() const { return min_read_deadline_ms_; }
   // Called once.
   Validation finish_validation();
 
@@ -76,6 +80,7 @@ class TransactionValidator {
   void apply_mutation(const Mutation& mutation, const Snapshot& snapshot);
   void apply_to_missing_table(const Mutation& mutation);
   void apply_update(const Mutation& mutation, OldRow row);
+  void rewrite_row(const Mutation& mutation, OldRow& row);
   void count_copied_bytes(size_t byte_count);
   // Creates the named table if it is missing.
   void put_row(std::string_view key, std::string_view value, uint64_t deadline_ms);
@@ -86,6 +91,8 @@ class TransactionValidator {
   void change_schema(const Operation& operation);
   void apply_condition(TableId table, const Mutation& condition, const Snapshot& snapshot);
   ConditionResult evaluate_on_newest_row(TableId table, const Mutation& condition, const Snapshot& snapshot);
+  // Ignores the rows that this transaction has written.
+  ConditionResult evaluate_on_earlier_row(TableId table, const Mutation& condition, const Snapshot& snapshot);
   void set_failure(WriteResult::Outcome outcome, std::string detail) { failure_ = {outcome, 0, std::move(detail)}; }
 
   ResolvedTransaction resolved_;
@@ -95,6 +102,10 @@ class TransactionValidator {
   std::string_view table_name_;                      // Of the last mutation that has one.
   std::optional<TableId> named_table_;               // By that name.
   boost::unordered_flat_set<TableId> empty_tables_;  // Created by this transaction, and not written since.
+  // Puts of an old value that was too large to copy. They have an empty one, so the validation is only a measurement.
+  boost::unordered_flat_set<const Operation*> uncopied_puts_;
+  uint64_t read_log_time_ms_;
+  uint64_t min_read_deadline_ms_ = kNoDeadlineMs;
   size_t indexed_count_ = 0;
   bool is_missing_page_ = false;
   std::optional<WriteResult> failure_;

@@ -67,6 +67,56 @@ TEST_F(ExpiryTest, RowVanishesWithin100MillisecondsOnLogNodes) {
   expect_lifetimes_within(100ms);
 }
 
+// The transaction has a condition on the row "guard" before or after its puts. Its validation takes 3 s.
+class LargeTransactionExpiryTest : public ExpiryTest, public testing::WithParamInterface<bool> {
+ protected:
+  LargeTransactionExpiryTest() {
+    options_.node.slices = {1, 50us};
+    start_cluster();
+    commit_write({"TABLE.CREATE", "locks"});
+  }
+
+  Future<Response> send_guarded_transaction() {
+    std::vector<CommandLine> commands{{"ROW.PUT", "t"}, {"ROW.CAS", "t", "guard", "EXPECT", "1", "PUT", "2"}};
+    for (size_t index = 0; index < 20'000; ++index) commands[0].insert(commands[0].end(), {make_key(index), "v"});
+    if (is_condition_first()) std::swap(commands[0], commands[1]);
+    connection_ = get_node(0).connect_client();
+    connection_->send_command({"MULTI"});
+    for (const CommandLine& command : commands) connection_->send_command(command);
+    return connection_->send_command({"EXEC"});
+  }
+  static bool is_condition_first() { return GetParam(); }
+
+  std::shared_ptr<ClientConnection> connection_;
+};
+
+TEST_P(LargeTransactionExpiryTest, RowsThatItDoesNotReadExpireOnTime) {
+  commit_write({"ROW.PUTEX", "t", "60000", "guard", "1"});
+  const Future<Response> reply = send_guarded_transaction();
+  for (int round = 0; round < 4; ++round) {
+    commit_write({"ROW.PUTEX", "locks", "10", "lock", "not an integer"});
+    run_for(200ms);
+    commit_write({"ROW.INCRBY", "locks", "lock", "1"});
+  }
+  EXPECT_FALSE(reply.is_ready());
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+}
+
+TEST_P(LargeTransactionExpiryTest, ConditionHoldsAtItsPosition) {
+  commit_write({"ROW.PUTEX", "t", "400", "guard", "1"});
+  const uint64_t deadline_ms = get_snapshot(0)->log_time_ms + 400;
+  const Future<Response> reply = send_guarded_transaction();
+  for (int round = 0; round < 8; ++round) {
+    run_for(100ms);
+    commit_write({"ROW.PUTEX", "locks", "10", "lock", "owner"});
+  }
+  ASSERT_FALSE(reply.is_ready());
+  EXPECT_EQ(has_expired(deadline_ms, get_snapshot(0)->log_time_ms), !is_condition_first());
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), is_condition_first() ? "" : "CONFLICT");
+}
+
+INSTANTIATE_TEST_SUITE_P(IsConditionFirst, LargeTransactionExpiryTest, testing::Bool());
+
 TEST_F(ExpiryTest, IdleLogAdvancesOnlyWhenARowExpires) {
   start_cluster();
   commit_write({"ROW.PUTEX", "t", "60000", "late", "1"});
