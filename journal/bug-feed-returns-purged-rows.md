@@ -16,6 +16,14 @@ Creating the object with the database would save the listing, but not for existi
 **Cost.** Until a database's first purge, a node whose consumers read changes from before its checkpoint makes up to two listings a second. While the object is damaged, each node that starts expires the cursors that are behind.
 
 **Review.** An independent tester (a model) truncated the object after each of two purges. Both versions had one ETag, so the node kept the first position. It now compares the modification time too.
-If the store loses the object altogether, a node that has not read it still returns the purged rows. That needs a second record of the purge, and is open.
+
+**A lost object.** A node that had not read it still returned the purged rows, since a database without a purge looks the same. Each purge now writes `purge-marker` after `purges`, and a missing object beside
+the marker counts as a damaged one. That costs one PUT in a purge, and one GET beside each of the listings above.
+
+| Option | Verdict |
+| --- | --- |
+| Take `erasure` for the record | It also exists without `purges`: before the first purge has finished, without a history, and on a standby. Consumers would expire for no reason. |
+| A second copy of `purges` | After a crash between the two PUTs, or a purge by 0.5.0, the older copy would hide a purge. |
+| **A marker** | Chosen. It cannot be outdated. A database that only 0.5.0 has purged gets it with its next purge. |
 
 **Test.** `tests/faults/test_purged_changes.py`.

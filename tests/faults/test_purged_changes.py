@@ -6,6 +6,7 @@ import pytest
 
 from harness.client import ErrorReply, get_error_code
 from harness.repair import damage_object
+from harness.store import format_store_url
 from harness.transfer import run_command, run_successfully
 
 FALSE_NOT_FOUND = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"], "key_contains": "purges"}
@@ -62,7 +63,24 @@ def test_object_is_truncated_after_each_purge(cluster, cursor):
     assert get_error_code(read_changes(cluster, later_cursor)) == "EXPIRED"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no other object records that a purge has happened", strict=True)
-def test_lost_object(cluster, cursor):
+def test_lost_object_is_reported(cluster, cursor):
     cluster.store.delete_object(*cluster.store.list_objects("purges"))
     assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
+    assert "damaged: purges" in run_command(cluster, "inspect", verify=True).stdout
+
+
+def test_release_ignores_the_marker(cluster, cursor, released_binary):
+    assert cluster.store.list_objects("purge-marker")
+    cluster.binary = released_binary
+    cluster.start_follower()
+    run_successfully(cluster, "inspect", verify=True)
+    run_successfully(cluster, "copy", to=format_store_url(cluster.store_port) + "-copy")
+    assert cluster.nodes[0].stop() == 0
+    run_successfully(cluster, "repair")
+
+
+def test_next_purge_replaces_the_lost_object(cluster, cursor):
+    cluster.store.delete_object(*cluster.store.list_objects("purges"))
+    run_successfully(cluster, "purge", prefix="globex:")
+    assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
+    run_successfully(cluster, "inspect", verify=True)

@@ -3,11 +3,11 @@
 #include <absl/strings/numbers.h>
 
 #include "engine/prewarm/hot_set.h"
-#include "storage/format/purge_deadlines.h"
 #include "storage/log/log_objects.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/metadata/stored_purges.h"
 #include "storage/object_store/listing.h"
 
 namespace fstore::inspect {
@@ -52,12 +52,15 @@ Status check_content(const std::string& key, std::string_view bytes, const Root&
 
 Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Root& root, Findings& findings,
                                    ShardCounts& recorded_catalogs) {
-  const Status status = co_await check_object(store, {key}, [&](const SharedBytes& bytes) {
+  Status status = co_await check_object(store, {key}, [&](const SharedBytes& bytes) {
     findings.byte_count += bytes->size();
     return check_content(key, *bytes, root, recorded_catalogs);
   });
   const bool is_optional = key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey ||
                            key == kPurgeDeadlinesKey || key.starts_with(kHotSetKeyPrefix);
+  if (key == kPurgeDeadlinesKey && has_error_code(status, ErrorCode::kNotFound)) {
+    status = (co_await read_purge_deadlines(store)).map([](const PurgeDeadlines&) {});
+  }
   if (is_optional && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
   ++findings.object_count;
   co_return findings.record_check(key, status);

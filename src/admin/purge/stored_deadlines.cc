@@ -30,6 +30,13 @@ Task<Result<size_t>> edit_marks(ObjectStore& store, absl::FunctionRef<void(std::
   co_return static_cast<size_t>(count);
 }
 
+// A full store refuses it, which must not hide the deadline that `purges` already has.
+Task<Status> store_marker(ObjectStore& store) {
+  const Result<std::string> etag = co_await store.put_object({std::string(kPurgeMarkerKey), share_bytes("marker")});
+  if (!has_error_code(etag, ErrorCode::kStoreFull)) FSTORE_CO_RETURN_IF_ERROR(etag);
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<size_t>> mark_undone_purges(ObjectStore& store, uint64_t checkpoint_id) {
@@ -76,13 +83,17 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
       stored_root->modification_time_ms.value_or(get_wall_time_ms()) + kStoreTimeResolutionMs;
 
   PutRequest request{std::string(kPurgeDeadlinesKey)};
-  const Result<PurgeDeadlines> stored = co_await read_object_for_update<PurgeDeadlines>(store, request);
+  Result<PurgeDeadlines> stored = co_await read_object_for_update<PurgeDeadlines>(store, request);
+  if (has_error_code(stored, ErrorCode::kNotFound)) {
+    if (const Status status = co_await check_no_purge_marker(store); !status) stored = tl::unexpected(status.error());
+  }
   if (!is_object_lost(stored)) FSTORE_CO_RETURN_IF_ERROR(stored);
   PurgeDeadlines deadlines = stored.value_or(PurgeDeadlines());
   const auto known =
       std::ranges::find(deadlines.entries, summary.clean_checkpoint_id, &PurgeDeadline::clean_checkpoint_id);
   if (known != deadlines.entries.end() && known->first_checkpoint == summary.first_checkpoint &&
       known->scope == summary.scope) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await store_marker(store));
     const uint64_t deadline_ms = known->start_time_ms + delay_ms;
     const uint64_t now_ms = std::min(get_wall_time_ms(), stored_root->response_time_ms.value_or(UINT64_MAX));
     co_return std::chrono::milliseconds(deadline_ms - std::min(deadline_ms, now_ms));
@@ -104,6 +115,7 @@ Task<Result<Duration>> store_deadline(ObjectStore& store, const Root& root, Rewr
   }
   request.body = share_bytes(encode_object(deadlines));
   FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(store, request));
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_marker(store));
   co_return std::chrono::milliseconds(kStoreTimeResolutionMs + delay_ms);
 }
 

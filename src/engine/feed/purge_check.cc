@@ -78,18 +78,18 @@ Task<Result<PurgeDeadlines>> PurgeCheck::replace_damaged_purges() {
   const auto is_intact = [](std::string_view body) { return decode_object<PurgeDeadlines>(body).has_value(); };
   const Result<std::string> etag =
       co_await read_damaged_object_etag(store_, std::string(kPurgeDeadlinesKey), is_intact);
-  FSTORE_CO_RETURN_IF_ERROR(etag);
+  if (!has_error_code(etag, ErrorCode::kNotFound)) FSTORE_CO_RETURN_IF_ERROR(etag);
   // A later version can be damaged to the same bytes.
-  const Result<StoredObject> stored =
-      co_await store_.get_object({std::string(kPurgeDeadlinesKey), {}, Priority::kRead});
+  const Result<StoredObject> stored = co_await get_purges_or_marker(store_, Priority::kRead);
   FSTORE_CO_RETURN_IF_ERROR(stored);
-  std::string version = fmt::format("{} {}", *etag, stored->modification_time_ms.value_or(0));
+  std::string version = fmt::format("{} {}", stored->etag, stored->modification_time_ms.value_or(0));
   if (version == damaged_version_) co_return purges_;
   const Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kRead});
   FSTORE_CO_RETURN_IF_ERROR(root);
   damaged_version_ = std::move(version);
   spdlog::warn(
-      "object '{}' is damaged, so the feed takes all changes up to position {} for purged; the next fstore purge "
+      "object '{}' is damaged or lost, so the feed takes all changes up to position {} for purged; the next fstore "
+      "purge "
       "replaces it",
       kPurgeDeadlinesKey, root->checkpoint.point.position);
   co_return PurgeDeadlines{{make_purge_of_all_tables(root->checkpoint)}};
