@@ -25,8 +25,7 @@ with an empty segment, so the original's later tokens get `DIVERGED`. A follower
 **Cost.** Stored format 4. All nodes must use one name for the bucket. Moving a database needs a restart of its routers.
 
 **Not covered.** A duplicate with the same bucket and prefix in another store, or a store that is rolled back in place, is byte for byte a database whose primary has failed.
-After a rollback, new packs also reuse ids. A disk cache that is kept then counts its old packs as coverage, and passes them to peers, until a read fails its checksum
-and the pack is fetched again. No answer is wrong. Random pack serials would prevent that, but the collector derives ages from them, and an import's size limit needs all of them.
+After a rollback, new packs also reuse ids, which [a kept disk cache detects](bug-disk-cache-keeps-rolled-back-packs.md).
 
 **A failed attempt: a gap at every cold start.** Since the bytes are the same, whatever protects a rolled-back store must also happen at an ordinary restart. In the attempt, a
 candidate that had never seen a primary stored a random gap of about 2^34 positions in the root after its seal, and skipped it with an empty segment. The root kept 64 such gaps.

@@ -211,9 +211,6 @@ def test_history_spans_the_gap_of_a_term(cluster):
     run_successfully(cluster, "inspect", verify=True)
 
 
-@pytest.mark.xfail(
-    reason="a disk trusts a pack by its id until a read finds a page that differs", strict=True, raises=AssertionError
-)
 def test_disk_cache_is_not_warm_with_the_packs_of_a_store_that_was_rolled_back(cluster, tmp_path):
     primary, _ = start_original(cluster)
     objects = read_objects(cluster)

@@ -7,6 +7,8 @@ constexpr size_t kRolesPerSlice = 1024;
 constexpr Duration kFillPollInterval = 100ms;
 // A shorter failure, such as a stall or the lock of a process that is exiting, only interrupts the fill.
 constexpr Duration kMinUnusableTime = 5s;
+// A store that delivers no pack must not keep a full disk from counting. Each page is verified when it is read.
+constexpr Duration kMaxComparisonDelay = 1s;
 
 }  // namespace
 
@@ -31,12 +33,26 @@ Task<> DiskCache::run(uint64_t database_id) {
   scrubber_.record_inherited_packs();
   tasks_.spawn(file_.monitor_files());
   tasks_.spawn(scrubber_.run());
+  if (scrubber_.has_inherited_packs()) tasks_.spawn(compare_inherited_packs());
   co_await filler_.run();
+}
+
+Task<> DiskCache::compare_inherited_packs() {
+  is_comparing_packs_ = true;
+  while (!tracker_.has_catalog()) co_await catalog_replaced_.wait();
+  Future<Status> comparison = tasks_.spawn(scrubber_.remove_packs_of_other_history(file_));
+  co_await comparison.wait_until_ready(get_current_time() + kMaxComparisonDelay);
+  is_comparing_packs_ = false;
+  if (const Status status = co_await comparison; !status) {
+    spdlog::warn("disk cache: comparing its packs with the store: {}", status.error().message);
+  }
+  filler_.observe_change(/*restarts_fill=*/true);
 }
 
 void DiskCache::replace_catalog(std::span<const PackUsage> packs) {
   tracker_.begin_adoption();
   tracker_.replace_catalog(packs);
+  catalog_replaced_.notify_all();
   filler_.observe_change(/*restarts_fill=*/true);
 }
 
@@ -130,12 +146,13 @@ DiskCacheStatistics DiskCache::get_statistics() const {
   const bool is_open = health_.read_alignment != 0;
   const uint64_t live_bytes = totals.live_bytes;
   const uint64_t owned_bytes = totals.owned_bytes;
-  const uint64_t uncovered_bytes = is_open && !health_.is_suspended ? totals.uncovered_owned_bytes.load() : owned_bytes;
+  const bool is_covering = is_open && !health_.is_suspended && !is_comparing_packs_;
+  const uint64_t uncovered_bytes = is_covering ? totals.uncovered_owned_bytes.load() : owned_bytes;
   DiskCacheStatistics statistics{
       .capacity_bytes = is_open && tracker_.has_catalog() ? file_.get_usable_bytes() : 0,
       .used_bytes = totals.stored_bytes,
       .live_bytes = live_bytes,
-      .covered_bytes = is_open && !health_.is_suspended ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
+      .covered_bytes = is_covering ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
       .written_bytes = file_.get_written_bytes(),
       .error_count = health_.get_error_count(),
       .database_bytes = totals.database_bytes,

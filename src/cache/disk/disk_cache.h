@@ -53,7 +53,7 @@ class DiskCache {
   [[nodiscard]] DiskSource& get_source() { return source_; }
   // True if the disk has all that it can get for now, or is unusable.
   [[nodiscard]] bool is_filled() const { return is_idle() || is_unusable(); }
-  [[nodiscard]] bool is_idle() const { return filler_.is_idle(); }
+  [[nodiscard]] bool is_idle() const { return !is_comparing_packs_ && filler_.is_idle(); }
   [[nodiscard]] DiskCacheStatistics get_statistics() const;
 
   // The id that the files hold, or 0. Both require that they are open.
@@ -63,6 +63,7 @@ class DiskCache {
 
  private:
   Task<> run(uint64_t database_id);
+  Task<> compare_inherited_packs();
   [[nodiscard]] bool is_unusable() const;
 
   Executor& executor_;
@@ -77,7 +78,9 @@ class DiskCache {
   PackScrubber scrubber_;
   uint64_t base_checkpoint_id_ = 0;
   std::atomic<bool> is_started_ = false;
+  std::atomic<bool> is_comparing_packs_ = false;  // No pack counts as coverage meanwhile.
   Signal open_attempted_;
+  Signal catalog_replaced_;
   TimePoint open_time_ = kNoDeadline;
   TaskGroup tasks_;
 };

@@ -1,5 +1,8 @@
 #include "cache/disk/pack_scrubber.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "cache/disk/pack_trailer.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
@@ -61,16 +64,40 @@ void PackScrubber::record_inherited_packs() {
   }
 }
 
-Task<Status> PackScrubber::remove_foreign_packs(PackFile& file) {
-  while (!inherited_packs_.empty()) {
-    const size_t first_index = inherited_packs_.size() - std::min(inherited_packs_.size(), kComparisonCount);
+Task<Status> PackScrubber::remove_foreign_packs(std::vector<PackId>& packs, PackFile& file) {
+  while (!packs.empty()) {
+    const size_t first_index = packs.size() - std::min(packs.size(), kComparisonCount);
     TaskGroup tasks;
     std::vector<Future<Status>> results;
-    for (const PackId pack : std::span(inherited_packs_).subspan(first_index)) {
+    for (const PackId pack : std::span(packs).subspan(first_index)) {
       results.push_back(tasks.spawn(remove_if_foreign(pack, file)));
     }
     for (Future<Status>& result : results) FSTORE_CO_RETURN_IF_ERROR(co_await result);
-    inherited_packs_.resize(first_index);
+    packs.resize(first_index);
+  }
+  co_return Status();
+}
+
+Task<Status> PackScrubber::remove_packs_of_other_history(PackFile& file) {
+  std::vector<PackId> packs = inherited_packs_;
+  std::ranges::sort(packs);
+  const auto get_state = [&](PackId pack) { return index_.find_pack(pack).value_or(PackState()); };
+  const auto is_live = [&](PackId pack) { return get_state(pack).use == PackState::Use::kLive; };
+  std::vector<PackId> samples;
+  const auto first_import = std::ranges::lower_bound(packs, kFirstImportPack);
+  for (const PackId pack : std::span(packs.begin(), first_import) | std::views::reverse) {
+    if (is_live(pack)) {
+      samples.push_back(pack);
+      break;
+    }
+    file.remove_pack(pack);  // A later checkpoint of another history could use its id.
+  }
+  const auto imports = std::span(first_import, packs.end()) | std::views::reverse;
+  if (const auto pack = std::ranges::find_if(imports, is_live); pack != imports.end()) samples.push_back(*pack);
+  for (const PackId pack : samples) {
+    const Extents extents = get_state(pack).extents;
+    FSTORE_CO_RETURN_IF_ERROR(co_await remove_if_foreign(pack, file));
+    if (is_live(pack) && get_state(pack).extents != extents) co_return co_await remove_foreign_packs(packs, file);
   }
   co_return Status();
 }

@@ -22,9 +22,15 @@ class PackScrubber {
   // has stored can be those of another history with the same ids.
   void record_inherited_packs();
   // Compares those packs with the store, each once, and removes the others from `file`.
-  Task<Status> remove_foreign_packs(PackFile& file);
+  Task<Status> remove_foreign_packs(PackFile& file) { return remove_foreign_packs(inherited_packs_, file); }
+  [[nodiscard]] bool has_inherited_packs() const { return !inherited_packs_.empty(); }
+  // For a start, once the catalog is known. Histories share their oldest packs, so it compares only the newest live
+  // pack of a checkpoint and that of an import, unless one of them is foreign.
+  Task<Status> remove_packs_of_other_history(PackFile& file);
 
  private:
+  // Removes the compared packs from `packs`.
+  Task<Status> remove_foreign_packs(std::vector<PackId>& packs, PackFile& file);
   Task<Status> verify_pack(PackId pack, PackState state);
   Task<Status> remove_if_foreign(PackId pack, PackFile& file);
   Task<Result<std::string>> read_copy(PackId pack, uint64_t offset, uint64_t end);
