@@ -36,6 +36,7 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
         "ready": 1,
         "warm_percent": 100,
         "draining": 0,
+        "promotable": 0,
         "applied_position": position,
         "write_timeout_ms": 10_000,
         "snapshot_timeout_ms": 30_000,

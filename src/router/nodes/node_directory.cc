@@ -202,10 +202,13 @@ bool NodeDirectory::is_switchover_pending() const {
   if (primary_ != nullptr || get_current_time() - primary_loss_time_ >= kMaxSwitchoverDuration) return false;
   // A stopping primary may exit before its successor has completed the takeover.
   if (handover_term_ == term_ && term_ > last_primary_term_) return true;
-  return std::ranges::any_of(backends_, [this](const auto& node) {
-    // A primary that stops may have no successor.
+  // A primary that stops may have no successor.
+  const bool has_successor = term_ > last_primary_term_ || std::ranges::any_of(backends_, [](const auto& node) {
+                               return node->is_usable() && node->report.is_promotable && !node->report.is_draining;
+                             });
+  return std::ranges::any_of(backends_, [&](const auto& node) {
     return node->report.node_id == last_primary_id_ && node->is_usable() && !node->is_silent &&
-           (!node->report.is_draining || term_ > last_primary_term_);
+           (!node->report.is_draining || has_successor);
   });
 }
 

@@ -49,6 +49,7 @@ void set_scalar_field(std::string_view name, const client::ReplyValue& value, No
   if (name == "zone") report.zone = text;
   if (name == "serving") report.is_serving = integer != 0;
   if (name == "ready") report.is_ready = integer != 0;
+  if (name == "promotable") report.is_promotable = integer != 0;
   if (name == "draining") report.is_draining = integer != 0;
   if (name == "applied_position") report.position = static_cast<Position>(integer);
   if (name == "reader_count") report.reader_count = static_cast<size_t>(integer);

@@ -32,6 +32,7 @@ struct NodeReport {
   bool is_serving = false;
   bool is_ready = false;
   bool is_draining = false;
+  bool is_promotable = false;  // A node of 0.5.0 does not report it.
   Position position = 0;
   Duration staleness{};
   uint64_t store_id = 0;    // A hash of its --store, or 0.

@@ -214,8 +214,9 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
   const Duration extension =
       context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
   const bool is_outage_over_limit = outage_start_time_ && context_.get_time() - extension >= first.outage_deadline;
-  // The other nodes have not lost the store.
-  const bool has_lost_store = node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout;
+  // The other nodes have not lost the store. A stopping primary also lags on a slow one, and answers its writes.
+  const bool has_lost_store =
+      !node.report.is_draining && node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout;
   if (is_outage_over_limit || (idle_time > kPrimaryTimeout && has_lost_store)) {
     handle_failure(upstream, Failure::kTimeout);
   } else if (is_superseded_ && idle_time >= kSupersessionDelay) {
@@ -250,6 +251,8 @@ void WriteForwarder::resolve_attempts(Upstream& upstream, Failure failure) {
   if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
   // A node closes a stream that sends much after its login has ended.
   const bool is_logged_out = upstream.has_received_noauth();
+  // The node's other links may have ended too, so a repetition waits for its next report.
+  bool needs_report = !upstream.was_connected();
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
@@ -269,13 +272,13 @@ void WriteForwarder::resolve_attempts(Upstream& upstream, Failure failure) {
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {
       if (!upstream.was_connected()) record_outage(attempt, request);
+      needs_report = needs_report || !is_logged_out;
       request.state = RequestState::kUnsent;
       next_sequence_ = std::min(next_sequence_, request.sequence);
     }
   }
   sent_count_ = 0;
-  if (!upstream.was_connected() && failure == Failure::kLost)
-    context_.directory.record_write_refusal(upstream.get_node());
+  if (needs_report && failure == Failure::kLost) context_.directory.record_write_refusal(upstream.get_node());
   if (!stays_open) close_upstream();
   session_.schedule_advance();
 }

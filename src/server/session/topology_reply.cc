@@ -62,7 +62,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 21 : 18);
+  writer.write_map_header(condition.is_serving ? 22 : 19);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_text("store_id", fmt::format("{:016x}", topology.options.store_id));
@@ -74,6 +74,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   write_number("ready", condition.is_ready() ? 1 : 0);
   write_number("warm_percent", condition.get_warm_percent());
   write_number("draining", condition.is_draining ? 1 : 0);
+  write_number("promotable", status.is_promotable ? 1 : 0);
   if (condition.is_serving) {
     write_number("applied_position", condition.position);
     write_number("checkpoint_id", condition.checkpoint.id);

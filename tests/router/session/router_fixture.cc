@@ -11,12 +11,13 @@ std::string format_topology(const FakeNode& node) {
       "*{}\r\n+node_id\r\n:{}\r\n+database_id\r\n+{}\r\n+term\r\n:{}\r\n+role\r\n+{}\r\n+zone\r\n+{}\r\n"
       "+serving\r\n:{:d}\r\n+ready\r\n:{:d}\r\n+draining\r\n:{:d}\r\n+applied_position\r\n:{}\r\n"
       "+staleness_ms\r\n:{}\r\n+primary_id\r\n:{}\r\n+primary_address\r\n+{}\r\n+followers\r\n*{}\r\n",
-      36, report.node_id, report.database_id, report.term, report.is_primary ? "primary" : "follower", report.zone,
+      38, report.node_id, report.database_id, report.term, report.is_primary ? "primary" : "follower", report.zone,
       report.is_serving, report.is_ready, report.is_draining, report.position, to_milliseconds(report.staleness),
       report.primary_id, node.primary_address, report.members.size());
   for (const auto& [id, address] : report.members) reply += fmt::format("*2\r\n:{}\r\n+{}\r\n", id, address);
   reply += fmt::format("+store_id\r\n+{:016x}\r\n+claim_id\r\n+{:016x}\r\n", report.store_id, report.claim_id);
   reply += fmt::format("+reader_count\r\n:{}\r\n+warm_percent\r\n:{}\r\n", report.reader_count, report.warm_percent);
+  reply += fmt::format("+promotable\r\n:{:d}\r\n", report.is_promotable);
   reply += fmt::format("+cache_only_ids\r\n*{}\r\n", node.cache_only_ids.size());
   for (const NodeId id : node.cache_only_ids) reply += fmt::format(":{}\r\n", id);
   return reply;

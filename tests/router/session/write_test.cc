@@ -99,6 +99,20 @@ TEST_F(RouterWriteTest, WriteWaitsForASlowSuccessorAfterTheStoppingPrimaryHasExi
   EXPECT_EQ(take_replies(), ":11\r\n");
 }
 
+TEST_F(RouterWriteTest, WriteWaitsLongerForAStoppingPrimaryOnlyIfAnotherNodeIsPromotable) {
+  nodes_[0].report.is_draining = true;
+  run_for(100ms);
+  send_commands("ROW.PUT t k 1");
+  run_for(4s);
+  EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE"));
+  nodes_[1].report.is_promotable = true;
+  send_commands("ROW.PUT t k 2");
+  run_for(5s);
+  set_primary(1, 2);
+  run_for(100ms);
+  EXPECT_THAT(take_request_texts(), ElementsAre("ROW.PUT t k 2"));
+}
+
 TEST_F(RouterWriteTest, TimeBeforeARefusalCountsTowardTheWaitForAPrimary) {
   send_commands("ROW.PUT t k v");
   run_for(1s);
@@ -328,6 +342,31 @@ TEST_F(RouterWriteTest, WriteThatTheNodeReportsAsNotExecutedIsRepeated) {
   run_for(100ms);
   EXPECT_EQ(take_replies(), "");
   EXPECT_EQ(take_request().node, &nodes_[1]);
+}
+
+TEST_F(RouterWriteTest, WriteOfALostLinkIsNotRepeatedOnAnotherLinkOfTheKilledNode) {
+  nodes_[0].is_paused = true;
+  const std::vector<Peer*> links = list_links(nodes_[0]);
+  for (Peer* link : links) link->set_reading(false);
+  send_commands("ROW.PUT t k " + std::string(kMaxFrameBytes, 'v'));
+  for (Peer* link : links) {
+    link->close_output();
+    run_for(1ms);
+  }
+  kill_node(nodes_[0]);
+  set_primary(1, 2);
+  run_for(100ms);
+  EXPECT_EQ(take_replies(), "");
+  EXPECT_EQ(take_request().node, &nodes_[1]);
+}
+
+TEST_F(RouterWriteTest, WriteWaitsForAStoppingPrimaryThatLagsOnASlowStore) {
+  send_commands("ROW.PUT t k 1");
+  nodes_[0].report.is_draining = true;
+  nodes_[0].report.staleness = 4s;
+  run_for(5s);
+  send_reply(take_request(), ":11\r\n");
+  EXPECT_EQ(take_replies(), ":11\r\n");
 }
 
 TEST_F(RouterWriteTest, WriteIsAnsweredWithinFourSecondsIfOnlyThePrimaryLosesTheStore) {
