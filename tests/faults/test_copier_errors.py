@@ -115,3 +115,21 @@ def test_copier_deletes_garbage_while_each_step_needs_a_full_catalog(cluster, st
         return not any(map(standby.store.find_object, keys))
 
     wait_until(run_step, "the standby has deleted the dropped row")
+
+
+def test_copier_continues_after_a_successor_has_stored_a_lost_segment_again(cluster, standby):
+    cluster.uses_log_nodes = False  # It enables them itself.
+    primary = cluster.start_primary(checkpoint_interval="1h", create_history="24h")
+    cluster.enable_log_nodes()
+    writer = primary.connect()
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(writer.write_to_store("TABLE.CREATE", "orders"))
+    copier.wait_for_position(writer.write_to_store("ROW.PUT", "orders", "1", "restored"))
+    primary.kill()
+    copier.process.stop()
+    cluster.store.delete_object(max(cluster.store.list_objects("log/")))
+
+    writer = cluster.start_primary(**FAST_CHECKPOINTS).connect()
+    position = writer.write_to_store("ROW.PUT", "orders", "2", "later")
+    Copier(cluster, standby).wait_for_position(position)
+    assert read_tables(standby.start_primary().connect()) == {b"orders": {b"1": b"restored", b"2": b"later"}}

@@ -8,7 +8,7 @@ import pytest
 
 from harness.client import get_error_code
 from harness.cluster import Cluster
-from harness.log_node import GenerationClient, MessageType
+from harness.log_node import GenerationClient, MessageType, get_generation_id
 from harness.repair import damage_object, list_root_backups, repair_database
 from harness.store import format_store_url
 from harness.transfer import (
@@ -239,9 +239,7 @@ def test_repair_of_the_root_ignores_a_generation_whose_overlap_has_not_finished(
     cluster.page_store.set_faults()
     for node in cluster.log_nodes:
         state = dict(field.split("=") for field in node.get_info()["generation0"].split(","))
-        old_id = [
-            int(state[name], 10 if name == "term" else 16) for name in ("database_id", "term", "nonce", "address_hash")
-        ]
+        old_id = get_generation_id(node)
         old_generation = GenerationClient(node.connect(), old_id)
         batches = old_generation.send_request(MessageType.READ, int(state["first_index"])).batches
         new_generation = GenerationClient(node.connect(), [*old_id[:2], old_id[2] + 2, old_id[3]])

@@ -2,7 +2,14 @@
 
 import pytest
 
-from harness.repair import assert_primary_refuses_to_start, damage_object, list_root_backups, repair_database
+from harness.client import ErrorReply
+from harness.repair import (
+    REFUSED_BACKUPS,
+    assert_primary_refuses_to_start,
+    damage_object,
+    list_root_backups,
+    repair_database,
+)
 from harness.transfer import SHORT_RETENTION, read_tables, run_command, run_successfully
 from harness.waiting import wait_until
 
@@ -173,6 +180,63 @@ def test_interrupted_repair_can_be_repeated(cluster, refused_key_part):
     client.read("ROW.GET", "t", 1, "AFTER", positions[1])
     client.expect_error("DIVERGED", "ROW.GET", "t", 1, "AFTER", positions[2])
     run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.parametrize("refused_key_part", [".catalog", "/root"])
+def test_segment_that_is_put_back_after_an_interrupted_repair_is_kept(cluster, refused_key_part):
+    primary, positions, keys = write_log_tail(cluster, create_history="1h")
+    primary.kill()
+    body = cluster.store.get_object(keys[2])
+    cluster.store.delete_object(keys[2])
+    cluster.page_store.set_faults(
+        {"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": refused_key_part}
+    )
+    assert run_command(cluster, "repair", apply=True, accept_data_loss=True).returncode == 1
+    cluster.page_store.set_faults()
+    assert f"loss: any write after position {positions[1]}" in run_command(cluster, "repair").stdout
+    cluster.store.put_object(keys[2], body)
+    assert_primary_refuses_to_start(cluster)
+    assert "loss: none" in run_successfully(cluster, "repair", apply=True)
+    client = cluster.start_primary().connect()
+    assert read_tables(client) == make_tables(4)
+    client.read("ROW.GET", "t", 3, "AFTER", positions[3])
+    run_successfully(cluster, "inspect", verify=True)
+
+
+def test_truncation_is_kept_once_a_primary_has_continued_from_it(cluster):
+    primary, _, keys = write_log_tail(cluster)
+    kill_and_clear_faults(cluster, primary)
+    cluster.store.delete_object(keys[2])
+    repair_database(cluster, loses_data=True)
+    cluster.page_store.set_faults(REFUSED_BACKUPS)
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    primary.connect().write("ROW.PUT", "t", 2, "value")
+    kill_and_clear_faults(cluster, primary)
+    damage_object(cluster, "root")
+    repair_database(cluster)
+    assert read_tables(cluster.start_primary().connect()) == make_tables(3)
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_feed_skips_the_writes_that_a_repair_has_discarded(cluster, is_put_back):
+    primary, positions, keys = write_log_tail(cluster, create_history="1h")
+    kill_and_clear_faults(cluster, primary)
+    body = cluster.store.get_object(keys[2])
+    cluster.store.delete_object(keys[2])
+    repair_database(cluster, loses_data=True)
+    primary = cluster.start_primary(checkpoint_interval="100ms")
+    client = primary.connect()
+    end_position = client.write("ROW.PUT", "t", "later", "value")
+    primary.wait_for_checkpoint(end_position)
+    if is_put_back:
+        cluster.store.put_object(keys[2], body)
+    cursor, changed_keys = positions[0] - 1, []
+    while cursor != end_position:
+        reply = client.call("LOG.READ", cursor, "WAIT", 10_000)
+        assert not isinstance(reply, ErrorReply), (reply, changed_keys)
+        cursor = reply[0]
+        changed_keys += [change[2] for _, changes in reply[1] for change in changes]
+    assert changed_keys == [b"0", b"1", b"later"]
 
 
 @pytest.mark.parametrize("fault", ["status_503", "corrupt_body"])

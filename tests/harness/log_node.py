@@ -84,6 +84,12 @@ class GenerationClient:
         assert self.receive_state().end_index == index + 1
 
 
+def get_generation_id(node: Node) -> list[int]:
+    """Returns the argument of GenerationClient for the first generation of `node`."""
+    state = dict(field.split("=") for field in node.get_info()["generation0"].split(","))
+    return [int(state[name], 10 if name == "term" else 16) for name in ("database_id", "term", "nonce", "address_hash")]
+
+
 def wait_for_log_node(node: Node) -> Node:
     def answers_ping() -> bool:
         node.assert_running()

@@ -56,9 +56,9 @@ std::string format_plan(const repair::RepairPlan& plan) {
       text += fmt::format(
           "plan: copy those segments to term {}, and skip the later positions, whose tokens get DIVERGED\n", plan.term);
     }
-    text += fmt::format(
-        "plan: store that catalog as checkpoint {}, and a root of term {} with its backup; delete nothing\n",
-        plan.checkpoint_id, plan.term);
+    text += fmt::format("plan: store that catalog as checkpoint {}, and a root of term {} with its backup; delete {}\n",
+                        plan.checkpoint_id, plan.term,
+                        plan.interrupted_repairs.empty() ? "nothing" : "only what the unfinished repair has stored");
     if (plan.seals_log_nodes) text += "plan: seal the log nodes, so that the old primary commits nothing more\n";
     if (plan.generation.is_open()) {
       text += fmt::format("plan: the next primary adds the later writes of the log nodes {}\n",
@@ -91,11 +91,16 @@ std::string format_plan(const repair::RepairPlan& plan) {
   return plan.newest_root.key_namespace.qualify_keys_in_text(std::move(text));
 }
 
-std::string format_rebuilding_plan(const repair::RepairPlan& plan) {
+// `last_kept_position` is set if the log nodes may have only a part of the segment.
+std::string format_rebuilding_plan(const repair::RepairPlan& plan, std::optional<Position> last_kept_position = {}) {
+  const std::string loss =
+      last_kept_position
+          ? fmt::format("any write of that segment after position {}, where the log nodes end", *last_kept_position)
+          : "none in this step";
   return plan.newest_root.key_namespace.qualify_keys_in_text(
       fmt::format("problem: {}\nplan: seal the log nodes, rebuild '{}' from the log nodes, and diagnose again\n"
-                  "loss: none in this step; the next diagnosis covers the rest\n",
-                  plan.state.log.damage, get_log_key(plan.state.log.end_slot)));
+                  "loss: {}; the next diagnosis covers the rest\n",
+                  plan.state.log.damage, get_log_key(plan.state.log.end_slot), loss));
 }
 
 Task<Status> overwrite_object(ObjectStore& store, std::string key, SharedBytes body) {
@@ -114,20 +119,30 @@ class RepairCommand {
     FSTORE_RETURN_IF_ERROR(plan);
     // A log node seals the generation that is read from it, so a diagnosis relies on what it reports.
     if (!options_.applies_plan && repair::may_rebuild_segment(*plan, store_.get_location())) {
-      if (repair::has_batches_after_checkpoint(log_node_infos_, plan->newest_root, store_.get_location())) {
+      if (repair::has_batches_of_end_slot(log_node_infos_, *plan, store_.get_location())) {
         fmt::print("{}", format_rebuilding_plan(*plan));
         return report_unapplied_plan(false);
       }
       fmt::print("problem: the log nodes could prevent the loss, but none that answers has the batches\n");
     }
-    while (SharedBytes segment = take_rebuilt_segment(*plan)) {
+    while (options_.applies_plan && repair::may_rebuild_segment(*plan, store_.get_location())) {
+      const Result<std::optional<repair::RebuiltSegment>> next = take_rebuilt_segment(*plan);
+      FSTORE_RETURN_IF_ERROR(next);
+      const std::optional<repair::RebuiltSegment>& segment = *next;
+      if (!segment) break;
+      if (segment->has_all_records(plan->state.log)) {
+        fmt::print("{}", format_rebuilding_plan(*plan));
+      } else {
+        FSTORE_RETURN_IF_ERROR(check_nodes(&*plan, segment->end_position));
+        fmt::print("{}", format_rebuilding_plan(*plan, segment->end_position));
+        if (!options_.accepts_data_loss) return report_unapplied_plan(true);
+      }
       const std::string key = get_log_key(plan->state.log.end_slot);
-      fmt::print("{}", format_rebuilding_plan(*plan));
-      FSTORE_RETURN_IF_ERROR(runner_.run_task(overwrite_object(store_, key, std::move(segment))));
+      FSTORE_RETURN_IF_ERROR(runner_.run_task(overwrite_object(store_, key, segment->bytes)));
       plan = make_plan();
       FSTORE_RETURN_IF_ERROR(plan);
     }
-    FSTORE_RETURN_IF_ERROR(check_nodes(&*plan));
+    FSTORE_RETURN_IF_ERROR(check_nodes(&*plan, plan->truncates_log() ? plan->state.log.end_position : UINT64_MAX));
     fmt::print("{}", format_plan(*plan));
     std::ignore = std::fflush(stdout);
     if (plan->problems.empty()) return EXIT_SUCCESS;
@@ -197,20 +212,29 @@ class RepairCommand {
   }
 
   // Returns the segment at which `plan` ends the log if the log nodes have it, but each one only once.
-  SharedBytes take_rebuilt_segment(const repair::RepairPlan& plan) {
-    if (!options_.applies_plan || !repair::may_rebuild_segment(plan, store_.get_location())) return nullptr;
+  Result<std::optional<repair::RebuiltSegment>> take_rebuilt_segment(const repair::RepairPlan& plan) {
     if (!rebuilt_segments_) {
       Result<repair::RebuiltSegments> segments = run_with_transport<repair::RebuiltSegments>([&](Transport& transport) {
-        return repair::rebuild_segments(transport, plan.newest_root, store_.get_location(), options_.timeout);
+        return repair::rebuild_segments(transport, store_, log_node_infos_, plan.newest_root, options_.timeout);
       });
-      if (!segments) fmt::print("problem: the log nodes could prevent the loss, but {}\n", segments.error().message);
-      rebuilt_segments_ = std::move(segments).value_or(repair::RebuiltSegments());
+      FSTORE_RETURN_IF_ERROR(segments);
+      rebuilt_segments_ = std::move(*segments);
     }
-    return std::exchange((*rebuilt_segments_)[plan.state.log.end_slot], nullptr);
+    const repair::LogPrefix& log = plan.state.log;
+    const std::string& error = rebuilt_segments_->error;
+    // A trim can have erased the first batches of the slot. A member that is down may have later ones.
+    if (const auto entry = rebuilt_segments_->segments.extract(log.end_slot);
+        entry && entry.mapped().start_position == log.end_position &&
+        (error.empty() || entry.mapped().has_all_records(log))) {
+      return entry.mapped();
+    }
+    if (!error.empty()) fmt::print("problem: the log nodes could prevent the loss, but {}\n", error);
+    return std::nullopt;
   }
 
-  // Fails if a primary answers, or a node that has writes which `plan` discards. Without a plan, it needs the root.
-  Status check_nodes(const repair::RepairPlan* plan) {
+  // Fails if a primary answers, or a node that has applied writes after `last_kept_position`. Without a plan, it needs
+  // the root.
+  Status check_nodes(const repair::RepairPlan* plan, Position last_kept_position = UINT64_MAX) {
     std::vector<std::string> addresses = options_.node_addresses;
     if (plan != nullptr) {
       addresses.push_back(plan->newest_root.primary_address);
@@ -235,12 +259,12 @@ class RepairCommand {
                           address);
       }
       const int64_t position = node.get_number("applied_position").value_or(0);
-      if (plan != nullptr && plan->truncates_log() && std::cmp_greater(position, plan->state.log.end_position)) {
+      if (std::cmp_greater(position, last_kept_position)) {
         return make_error(
             ErrorCode::kPreconditionFailed,
             "the store's log ends at position {}, but {} has applied position {}; send it PROMOTE to keep "
             "those writes, or stop it to discard them",
-            plan->state.log.end_position, address, position);
+            last_kept_position, address, position);
       }
     }
     return {};

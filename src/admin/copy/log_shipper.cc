@@ -93,7 +93,7 @@ Task<Result<bool>> LogShipper::ship_listed_segments(const Root& root) {
 
 Task<Status> LogShipper::ship_segment(Segment segment) {
   SourceLineage& lineage = standby_.get_lineage();
-  FSTORE_CO_RETURN_IF_ERROR(lineage.check_point(segment.header.slot, segment.header.get_gap_start()));
+  FSTORE_CO_RETURN_IF_ERROR(lineage.check_segment(segment.header));
   FSTORE_CO_RETURN_IF_ERROR(lineage.check_gap({position_, segment.header.previous_position}));
   FSTORE_CO_RETURN_IF_ERROR(co_await seal_terms_before(segment.header.slot.term));
   FSTORE_CO_RETURN_IF_ERROR(co_await copy_attached_packs(segment));

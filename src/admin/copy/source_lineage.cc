@@ -1,5 +1,6 @@
 #include "admin/copy/source_lineage.h"
 
+#include "storage/format/object_keys.h"
 #include "storage/format/standby.h"
 
 namespace fstore::copy {
@@ -27,10 +28,23 @@ Status SourceLineage::check_root(const Root& standby, const Root& source) {
 }
 
 // A later slot continues from the end of the stored log, unless the store has lost that end.
+bool SourceLineage::overlaps_log(LogSlot slot, Position position) const {
+  return slot >= log_end_slot_ && (slot.sequence < log_end_slot_.sequence || position < log_end_position_);
+}
+
 Status SourceLineage::check_point(LogSlot slot, Position position) {
-  const bool is_earlier = slot.sequence < log_end_slot_.sequence || position < log_end_position_;
-  if (slot >= log_end_slot_ && is_earlier) return refuse_lost_log(position);
+  if (overlaps_log(slot, position)) return refuse_lost_log(position);
   return {};
+}
+
+// New writes of a term follow a gap. Without one, a successor has stored the lost end again from the log nodes. The
+// gaps of its checkpoint show whether that was all of it.
+Status SourceLineage::check_segment(const SegmentHeader& header) {
+  const Position position = header.get_gap_start();
+  if (!overlaps_log(header.slot, position)) return {};
+  if (header.gap_length > 0 && position < log_end_position_) return refuse_lost_log(position);
+  return make_error(ErrorCode::kNotFound, "'{}' replaces a segment of the standby that the source has lost",
+                    get_log_key(header.slot));
 }
 
 Status SourceLineage::check_gap(PositionGap gap) {

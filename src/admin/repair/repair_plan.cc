@@ -162,6 +162,10 @@ Task<Status> find_problems(ObjectStore& store, const StoreInventory& inventory, 
       co_return Status();
   }
   const Root& root = *inventory.stored_root;
+  if (!inventory.interrupted_repairs.empty()) {
+    plan.problems.emplace_back("an earlier repair has not finished");
+    co_return Status();
+  }
   if (const Result<uint64_t> check = co_await check_root(store, root); !check) {
     const std::string& message = check.error().message;
     plan.problems.push_back(
@@ -255,14 +259,16 @@ Task<Status> find_history_start(ObjectStore& store, const StoreInventory& invent
 Task<Result<RepairPlan>> plan_repair(ObjectStore& store) {
   Result<StoreInventory> inventory = co_await read_inventory(store);
   FSTORE_CO_RETURN_IF_ERROR(inventory);
-  RepairPlan plan{
-      .root_state = inventory->root_state, .root_etag = inventory->root_etag, .newest_root = inventory->roots.front()};
+  RepairPlan plan{.root_state = inventory->root_state,
+                  .root_etag = inventory->root_etag,
+                  .newest_root = inventory->roots.front(),
+                  .interrupted_repairs = inventory->interrupted_repairs};
   std::erase_if(inventory->manifests, [&](const auto& entry) {
     // The newest backup may be that of an interrupted repair, whose origin is not in effect yet.
     const Root& root = inventory->stored_root ? *inventory->stored_root : plan.newest_root;
     return !is_manifest_relevant(root, store.get_location(), {entry.first.second, entry.first.first}, entry.second);
   });
-  SurvivingLog log(store);
+  SurvivingLog log(store, *inventory);
   FSTORE_CO_RETURN_IF_ERROR(co_await find_problems(store, *inventory, log, plan));
   if (plan.problems.empty()) co_return plan;
   FSTORE_CO_RETURN_IF_ERROR(co_await choose_state(store, *inventory, log, plan));

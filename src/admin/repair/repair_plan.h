@@ -2,7 +2,8 @@
 // and store a root that has its catalog under a new id, in a term above all used ones. That term fences a primary that
 // commits in the store, and seal_generations() one that commits on log nodes.
 //
-// It overwrites only the root, and deletes nothing. The root is written last, so an interrupted run can be repeated.
+// It overwrites only the root, and deletes only what an interrupted run has stored. The root is written last, so an
+// interrupted run can be repeated.
 #pragma once
 
 #include <string>
@@ -24,8 +25,9 @@ struct RepairPlan {
   std::vector<std::string> problems;  // Empty if nodes can start, and nothing is to be done.
   RootState root_state = RootState::kIntact;
   std::string root_etag;
-  bool is_root_current = false;  // `newest_root` is the stored one, and no later one has been lost.
-  Root newest_root;              // The new root has its identity, settings and history.
+  bool is_root_current = false;                     // `newest_root` is the stored one, and no later one has been lost.
+  Root newest_root;                                 // The new root has its identity, settings and history.
+  std::vector<RootBackupName> interrupted_repairs;  // See StoreInventory.
   RecoverableState state;
   bool skips_later_checkpoint = false;  // One after that of `state` was stored, but is unusable.
   // `state` lacks packs, and another checkpoint may have their rows: it is newer, or does not lack the same packs.
@@ -42,7 +44,7 @@ struct RepairPlan {
   LogGeneration generation;
   BatchCursor floor_batch;
   bool seals_log_nodes = false;  // The new root may not name the generation of the old primary.
-  std::string log_node_error;    // If not empty, why two log nodes on which the old primary may commit do not answer.
+  std::string log_node_error;    // If not empty, why two log nodes that may have the last writes cannot deliver them.
   bool ignores_generation = false;  // The log nodes have writes of a later term that may be those of a duplicate.
 
   [[nodiscard]] bool truncates_log() const { return !state.log.damage.empty(); }

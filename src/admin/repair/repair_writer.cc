@@ -1,31 +1,55 @@
 #include <ranges>
 
 #include "admin/repair/repair_plan.h"
+#include "storage/log/log_objects.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
+#include "storage/object_store/listing.h"
 
 namespace fstore::repair {
 namespace {
 
-// Continues the log in the root's term with copies of the readable segments, so that no stored object follows its end.
-// The next primary then skips a range of positions, as that of a duplicate does.
-Task<Status> truncate_log(ObjectStore& store, const RepairPlan& plan, uint64_t random_bits, Root& root) {
+// Moves the log of `root` to its term. The next primary then skips a range of positions, as that of a duplicate does.
+Status truncate_log(const RepairPlan& plan, uint64_t random_bits, Root& root) {
   const LogPrefix& log = plan.state.log;
   if (root.stored_format < StoredFormat::k3) {
-    co_return make_error(ErrorCode::kUnsupported,
-                         "stored format {} cannot record discarded positions; use fstore copy --position {}",
-                         fmt::underlying(root.stored_format), log.end_position);
+    return make_error(ErrorCode::kUnsupported,
+                      "stored format {} cannot record discarded positions; use fstore copy --position {}",
+                      fmt::underlying(root.stored_format), log.end_position);
   }
   const Position last_position = std::max({log.end_position, plan.newest_root.checkpoint.point.position});
   const Result<Position> first_position = root.choose_first_position(last_position, random_bits);
-  FSTORE_CO_RETURN_IF_ERROR(first_position);
+  FSTORE_RETURN_IF_ERROR(first_position);
   root.origins.push_back({root.get_public_id(root.location), log.end_position, *first_position, root.term});
   root.checkpoint.point.next_slot = {root.term, plan.unused_sequence};
+  return {};
+}
+
+// Continues the log in the plan's term with copies of the readable segments, so that no stored object follows its end.
+Task<Status> copy_log(ObjectStore& store, const RepairPlan& plan) {
+  const LogPrefix& log = plan.state.log;
   co_return co_await inspect::run_concurrently(log.segment_slots.size(), kMaxSegmentsInFlight, [&](size_t index) {
     return copy_segment(store, log.segment_slots[index], {plan.term, plan.unused_sequence + index});
   });
+}
+
+// Its segments and its manifest would count as proof that the log has lost its end. The backup identifies them, so it
+// is deleted last.
+Task<Status> delete_interrupted_repair(ObjectStore& store, RootBackupName name) {
+  std::vector<std::string> keys;
+  const auto add_key = [&](ObjectSummary object) {
+    const std::optional<CheckpointName> checkpoint = parse_checkpoint_key(object.key);
+    if (checkpoint ? checkpoint->term == name.first : parse_log_key(object.key).has_value())
+      keys.push_back(std::move(object.key));
+    return true;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {"checkpoints/"}, add_key));
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, {get_log_key_prefix(name.first)}, add_key));
+  keys.push_back(get_root_backup_key(name));
+  for (std::string& key : keys) FSTORE_CO_RETURN_IF_ERROR(co_await store.delete_object(std::move(key)));
+  co_return Status();
 }
 
 // The checkpoints since the backup of the root may have released packs or committed imports, or their log may be
@@ -66,7 +90,7 @@ Task<Status> apply_repair(ObjectStore& store, RepairPlan plan, uint64_t random_b
   root.checkpoint_terms = {plan.term};
   root.generation = plan.generation;
   root.floor_batch = plan.floor_batch;
-  if (plan.truncates_log()) FSTORE_CO_RETURN_IF_ERROR(co_await truncate_log(store, plan, random_bits, root));
+  if (plan.truncates_log()) FSTORE_CO_RETURN_IF_ERROR(truncate_log(plan, random_bits, root));
   if (plan.history_start) root.history.checkpoints.push_back(*plan.history_start);
   // The plan has rejected the later checkpoints as incomplete.
   std::erase_if(root.history.checkpoints,
@@ -84,6 +108,10 @@ Task<Status> apply_repair(ObjectStore& store, RepairPlan plan, uint64_t random_b
 
   // From the backup on, no node starts from the old root. It is complete with the first shard, which is written last.
   FSTORE_CO_RETURN_IF_ERROR(co_await store_root_backup(store, root));
+  for (const RootBackupName& name : plan.interrupted_repairs) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await delete_interrupted_repair(store, name));
+  }
+  if (plan.truncates_log()) FSTORE_CO_RETURN_IF_ERROR(co_await copy_log(store, plan));
   for (const PutRequest& object : std::views::reverse(objects)) {
     FSTORE_CO_RETURN_IF_ERROR(co_await create_object(store, object.key, object.body));
   }

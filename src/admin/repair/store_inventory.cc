@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "storage/format/copy_claim.h"
-#include "storage/metadata/root_backup.h"
+#include "storage/metadata/interrupted_repair.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
 
@@ -122,6 +122,25 @@ Task<Status> read_backups(ObjectStore& store, StoreInventory& inventory) {
   co_return Status();
 }
 
+// It keeps such a backup if no other root is readable, or if a later root has continued from it.
+Task<Status> remove_interrupted_repairs(ObjectStore& store, StoreInventory& inventory) {
+  std::vector<Root>& roots = inventory.roots;
+  const Root* stored_root = inventory.stored_root ? &*inventory.stored_root : nullptr;
+  for (size_t index = roots.size(); index-- > 0 && roots.size() > 1;) {
+    const Root& backup = roots[index];
+    const Result<bool> is_interrupted = co_await is_backup_of_interrupted_repair(store, backup, stored_root);
+    FSTORE_CO_RETURN_IF_ERROR(is_interrupted);
+    const auto has_same_origin = [&](const Root& root) {
+      return std::ranges::count(root.origins, backup.origins.back().first_position, &CopyOrigin::first_position) > 0;
+    };
+    if (!*is_interrupted || std::ranges::count_if(roots, has_same_origin) > 1) continue;
+    inventory.interrupted_repairs.emplace_back(backup.term, backup.version);
+    roots.erase(roots.begin() + static_cast<ptrdiff_t>(index));
+  }
+  std::iter_swap(roots.begin(), std::ranges::min_element(roots, is_backup_newer));
+  co_return Status();
+}
+
 Task<Status> read_manifest_summary(ObjectStore& store, CheckpointName name, StoreInventory& inventory) {
   const Result<std::optional<Manifest>> manifest = co_await try_read_object<Manifest>(store, get_manifest_key(name));
   FSTORE_CO_RETURN_IF_ERROR(manifest);
@@ -139,7 +158,10 @@ Task<Status> read_manifest_summaries(ObjectStore& store, StoreInventory& invento
     if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key); name && name->term > 0) {
       inventory.max_term = std::max(inventory.max_term, name->term);
       inventory.max_checkpoint_id = std::max(inventory.max_checkpoint_id, name->id);
-      if (name->id >= min_id && object.key == get_manifest_key(*name)) names.push_back(*name);
+      if (name->id >= min_id && object.key == get_manifest_key(*name) &&
+          !inventory.is_term_of_interrupted_repair(name->term)) {
+        names.push_back(*name);
+      }
     }
     return true;
   };
@@ -178,6 +200,7 @@ Task<Result<StoreInventory>> read_inventory(ObjectStore& store) {
     inventory.max_version = std::max(inventory.max_version, root.version);
     inventory.max_checkpoint_id = std::max(inventory.max_checkpoint_id, root.checkpoint.id);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await remove_interrupted_repairs(store, inventory));
   FSTORE_CO_RETURN_IF_ERROR(co_await read_manifest_summaries(store, inventory));
   const auto add_pack = [&](const ObjectSummary& object) {
     if (const std::optional<PackId> pack = parse_pack_key(object.key)) inventory.packs.insert(*pack);

@@ -9,6 +9,7 @@
 #include "admin/inspect/store_access.h"
 #include "storage/format/catalog.h"
 #include "storage/format/object_keys.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore::repair {
 
@@ -25,6 +26,8 @@ struct StoreInventory {
   std::optional<Root> stored_root;
   // The stored root and its readable backups, newest first. Not empty.
   std::vector<Root> roots;
+  // The names of the backups of interrupted repairs, which `roots` omits. No node has used their terms.
+  std::vector<RootBackupName> interrupted_repairs;
   std::string unreadable_backup_key;  // Set if that backup is newer than all `roots`.
   bool has_backup_marker = false;
   // By id and term. An unreadable manifest has no value.
@@ -34,6 +37,10 @@ struct StoreInventory {
   Term max_term = 0;
   uint64_t max_version = 0;
   uint64_t max_checkpoint_id = 0;
+
+  [[nodiscard]] bool is_term_of_interrupted_repair(Term term) const {
+    return std::ranges::count(interrupted_repairs, term, &RootBackupName::first) > 0;
+  }
 };
 
 // Binds `store` to the database. Fails if the prefix has neither a readable root nor a readable backup.

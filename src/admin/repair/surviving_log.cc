@@ -1,6 +1,5 @@
 #include "admin/repair/surviving_log.h"
 
-#include "admin/repair/store_inventory.h"
 #include "storage/log/log_objects.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/stored_objects.h"
@@ -32,7 +31,6 @@ Task<Status> SurvivingLog::load_segment(LogSlot slot) {
     return decode_segment(bytes).map([&](const Segment& segment) {
       entry.header = segment.header;
       entry.record_count = segment.records.size();
-      entry.byte_count = bytes->size();
       entry.attached_packs = list_attached_packs(segment);
     });
   };
@@ -50,7 +48,8 @@ Task<Status> SurvivingLog::load_entries(LogSlot first_slot) {
   std::vector<LogSlot> slots;
   for (const ObjectSummary& object : *objects) {
     const std::optional<LogSlot> slot = parse_log_key(object.key);
-    if (slot && entries_.try_emplace(*slot, Entry()).second) slots.push_back(*slot);
+    if (!slot || inventory_.is_term_of_interrupted_repair(slot->term)) continue;
+    if (entries_.try_emplace(*slot, Entry{.byte_count = object.size}).second) slots.push_back(*slot);
   }
   co_return co_await inspect::run_concurrently(slots.size(), kMaxSegmentsInFlight,
                                                [&](size_t index) { return load_segment(slots[index]); });
@@ -73,6 +72,7 @@ Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
         [&] { return inspect::check_segment_header(entry.header, root, slot, prefix.end_position); });
     if (!status) {
       prefix.damage = fmt::format("'{}' is unreadable: {}", get_log_key(slot), status.error().message);
+      prefix.end_object_bytes = entry.byte_count;
       break;
     }
     prefix.segment_slots.push_back(slot);

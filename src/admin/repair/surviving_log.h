@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/inspect/store_access.h"
+#include "admin/repair/store_inventory.h"
 
 namespace fstore::repair {
 
@@ -16,13 +16,14 @@ struct LogPrefix {
   uint64_t byte_count = 0;
   std::vector<PackId> attached_packs;  // Of the imports that the segments commit.
   std::string damage;                  // If not empty, why the log may have continued at `end_slot`.
+  uint64_t end_object_bytes = 0;       // The listed size of the object in `end_slot`, if there is one.
   uint64_t later_record_count = 0;     // In the readable segments after `end_slot`.
 };
 
 // The stored log of a database without a primary. It reads each segment once, and keeps only a summary.
 class SurvivingLog {
  public:
-  explicit SurvivingLog(ObjectStore& store) : store_(store) {}
+  SurvivingLog(ObjectStore& store, const StoreInventory& inventory) : store_(store), inventory_(inventory) {}
 
   Task<Result<LogPrefix>> read_prefix(const Root& root);
   // At or above the term and the sequence of every object after the checkpoints passed so far.
@@ -42,6 +43,7 @@ class SurvivingLog {
   Task<Status> load_segment(LogSlot slot);
 
   ObjectStore& store_;
+  const StoreInventory& inventory_;
   std::optional<LogSlot> first_loaded_slot_;
   std::map<LogSlot, Entry> entries_;
 };

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/quorum_log/generation_appender.h"
-#include "quorum/client/tail_recovery.h"
+#include "cluster/quorum_log/generation_segments.h"
 #include "runtime/base/coverage.h"
 #include "storage/log/log_objects.h"
 #include "storage/object_store/listing.h"
@@ -32,7 +32,7 @@ Task<Result<std::set<uint64_t>>> list_missing_sequences(ObjectStore& store, LogS
   co_return sequences;
 }
 
-Task<Status> store_segment(ObjectStore& store, JoinedSegment segment) {
+Task<Status> store_segment(ObjectStore& store, MemberSegment segment) {
   const LogSlot slot = segment.header.slot;
   const Result<std::string> etag =
       co_await create_log_object(store, slot, segment.records.finish_segment(segment.header));
@@ -44,24 +44,21 @@ Task<Status> store_segment(ObjectStore& store, JoinedSegment segment) {
   co_return Status();
 }
 
-// A switch without a quorum stores batches that no member has, so the members' last slot can be incomplete. `snapshot`
-// includes the whole slot.
-Task<Status> store_last_segment(ObjectStore& store, JoinedSegment segment, std::shared_ptr<const Snapshot> snapshot) {
-  SegmentHeader& header = segment.header;
-  const Position end_position = header.previous_position + segment.records.get_record_count();
-  const LogSlot next_slot{header.slot.term, header.slot.sequence + 1};
-  if (!header.ends_with_cut && end_position != snapshot->point.position) {
-    const Result<StoredObject> object = co_await store.get_object({get_log_key(next_slot), {}, Priority::kControl});
-    FSTORE_CO_RETURN_IF_ERROR(object);
-    const Result<Segment> next_segment = decode_segment(object->body);
-    if (!next_segment || next_segment->header.get_gap_start() != end_position) {
+// `snapshot` includes the whole slot.
+Task<Status> complete_segment(ObjectStore& store, MemberSegment& segment, const Snapshot& snapshot) {
+  if (segment.is_closed) co_return Status();
+  const LogSlot slot = segment.header.slot;
+  if (segment.get_end_position() != snapshot.point.position) {
+    const Result<bool> is_complete = co_await is_segment_complete(store, segment);
+    FSTORE_CO_RETURN_IF_ERROR(is_complete);
+    if (!*is_complete) {
       co_return make_error(ErrorCode::kNotFound, "object '{}' is missing, and the log nodes have only a part of it",
-                           get_log_key(header.slot));
+                           get_log_key(slot));
     }
   }
   // The members may lack a last batch without records.
-  header.ends_with_cut |= !snapshot->get_frozen_memtables(header.slot.sequence, next_slot.sequence).empty();
-  co_return co_await store_segment(store, std::move(segment));
+  segment.header.ends_with_cut = !snapshot.get_frozen_memtables(slot.sequence, slot.sequence + 1).empty();
+  co_return Status();
 }
 
 Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, const Root& root,
@@ -73,27 +70,17 @@ Task<Status> restore_segments(ObjectStore& store, quorum::MemberLinks& links, co
   if (sequences->empty()) co_return Status();
 
   quorum::TailRecovery members(links, get_generation_members(root, store.get_location()));
-  std::optional<JoinedSegment> segment;
-  for (quorum::BatchIndex index = root.floor_batch.get_index_in(generation);;) {
-    Result<std::vector<std::string>> batches = co_await members.read_batches(index, kRestorationTimeout);
-    FSTORE_CO_RETURN_IF_ERROR(batches);
-    if (batches->empty()) break;
-    index += batches->size();
-    for (std::string& bytes : *batches) {
-      const Result<Segment> batch = decode_segment(share_bytes(std::move(bytes)));
-      FSTORE_CO_RETURN_IF_ERROR(batch);
-      const LogSlot slot = batch->header.slot;
-      if (segment && segment->header.slot != slot) {
-        FSTORE_CO_RETURN_IF_ERROR(co_await store_segment(store, std::move(*segment)));
-        segment.reset();
-      }
-      if (slot.sequence > *sequences->rbegin()) co_return Status();
-      if (!sequences->contains(slot.sequence)) continue;
-      if (!segment) segment = JoinedSegment{.header = {root.database_id, slot}};
-      segment->add_batch(*batch);
-    }
+  GenerationSegmentReader reader(members, root.floor_batch.get_index_in(generation), kRestorationTimeout);
+  for (uint64_t end_sequence = 0; end_sequence <= *sequences->rbegin();) {
+    Result<std::optional<MemberSegment>> next = co_await reader.read_segment();
+    FSTORE_CO_RETURN_IF_ERROR(next);
+    std::optional<MemberSegment>& segment = *next;
+    if (!segment) break;
+    end_sequence = segment->header.slot.sequence + 1;
+    if (!sequences->contains(segment->header.slot.sequence)) continue;
+    FSTORE_CO_RETURN_IF_ERROR(co_await complete_segment(store, *segment, *snapshot));
+    FSTORE_CO_RETURN_IF_ERROR(co_await store_segment(store, std::move(*segment)));
   }
-  if (segment) co_return co_await store_last_segment(store, std::move(*segment), std::move(snapshot));
   co_return Status();
 }
 

@@ -88,7 +88,12 @@ Task<Status> HistoryStreams::select_changes(const FeedRequest& request, Position
   }
   if (stream.window.get_start_position() <= cursor) stream.window.select_changes(request, max_position, batch);
   record_demand();
-  co_return batch.next_cursor == cursor ? stream.status : Status();
+  if (stream.status || batch.next_cursor != cursor) co_return Status();
+  // A repair has continued the log in other slots, from which the next stream reads.
+  const Result<Root> checkpoint_root = find_checkpoint_root(*roots_.get_newest_root(), cursor);
+  const bool is_superseded =
+      checkpoint_root && stream.next_slot && *stream.next_slot < checkpoint_root->checkpoint.point.next_slot;
+  co_return is_superseded ? Status() : stream.status;
 }
 
 Task<Result<HistoryStreams::StreamPointer>> HistoryStreams::wait_for_stream(const FeedRequest& request, Position cursor,

@@ -53,6 +53,13 @@ Task<Result<std::optional<Segment>>> LogCursor::read_segment(Position position) 
       co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
                            get_log_key(slot), position, root_.database_id);
     }
+    // A repair deletes none of the segments that it discards.
+    if (std::ranges::any_of(root_.origins, [&](const CopyOrigin& origin) {
+          return origin.get_gap().skips_position(segment->get_end_position());
+        })) {
+      co_return make_error(ErrorCode::kCorrupt, "object '{}' has writes after position {} that were discarded",
+                           get_log_key(slot), position);
+    }
     co_return next;
   }
 }

@@ -11,6 +11,7 @@
 #include "storage/format/object_keys.h"
 #include "storage/format/standby.h"
 #include "storage/metadata/first_segment.h"
+#include "storage/metadata/interrupted_repair.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 #include "storage/object_store/listing.h"
@@ -156,6 +157,11 @@ Task<Status> await_check_or_next_checkpoint(ObjectStore& store, Task<Status> che
 Task<Status> check_backup_complete(ObjectStore& store, const Root& root, const RootBackups& backups) {
   const Root& backup = *backups.newer_root;
   const std::string key = get_root_backup_key({backup.term, backup.version});
+  const Result<bool> is_interrupted = co_await is_backup_of_interrupted_repair(store, backup, &root);
+  FSTORE_CO_RETURN_IF_ERROR(is_interrupted);
+  if (*is_interrupted) {
+    co_return make_error(ErrorCode::kCorrupt, "'{}' is from a repair that has not finished; run fstore repair", key);
+  }
   const Result<Catalog> catalog = co_await read_catalog(store, backup);
   if (is_object_lost(catalog)) {
     co_return make_refusal(root, fmt::format("the newer '{}' is incomplete ({})", key, catalog.error().message));
