@@ -10,7 +10,7 @@ Pacing by the tool alone was rejected, because a step has tens of MiB.
 
 **Measured** once, with `--rate 1MiB` on a table of 200 MB: 10.3 MiB in 10 s. Before that came 59 MiB of a merge that was due anyway, and that wrote 112 MiB in 5 s without a purge.
 
-**Cost.** A primary of 0.5.0 refuses `RATE`, and the tool then omits it. A cancelled merge starts again from the first key. The sweep of expired rows is still one item for each table.
+**Cost.** A primary of 0.5.0 refuses `RATE`, and the tool then omits it. A cancelled merge starts again from the first key.
 
 **Test.** `tests/integration/test_purge_rate.py`.
 

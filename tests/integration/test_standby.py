@@ -385,13 +385,13 @@ def test_packs_of_an_import_are_copied_before_it_commits(cluster, standby, tmp_p
     proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/{IMPORTED_PACK_PREFIX}", status=503)
     import_id = int(run_successfully(cluster, "import", write_shuffled_file(tmp_path / "a.jsonl", tables), stage=True))
     packs = cluster.store.list_objects(IMPORTED_PACK_PREFIX)
-    del packs[max(packs)]  # The list of the tables.
     wait_until(lambda: copier.get_metric("pending_import_packs") == len(packs), "the copier has listed the packs")
     proxy.heal()
     wait_until(lambda: copier.get_metric("pending_import_packs") == 0, "the copier has copied the packs")
     assert standby.store.list_objects(IMPORTED_PACK_PREFIX) == packs
     # A restarted copier keeps them too: the source has only their last checksums left, which it compares.
     copier.process.kill()
+    del packs[max(packs)]  # The list of the tables.
     for key, size in packs.items():
         cluster.store.put_object(key, cluster.store.get_object(key)[-8:].rjust(size, b"\0"))
     copier.process.restart()

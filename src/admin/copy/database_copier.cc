@@ -14,15 +14,20 @@
 namespace fstore::copy {
 namespace {
 
+// An attempt counts if it starts with no fewer bytes to copy than an earlier one.
+constexpr int kMaxStalledAttemptCount = 8;
+
 bool is_unreadable(const Error& error) { return inspect::is_damage(error) || error.code == ErrorCode::kUnavailable; }
 
 // One attempt.
 class DatabaseCopier {
  public:
-  DatabaseCopier(DatabaseClient& source, DatabaseClient& output, const CopyOptions& options)
+  DatabaseCopier(DatabaseClient& source, DatabaseClient& output, const CopyOptions& options,
+                 FinishedPacks& finished_packs)
       : source_(source),
         output_(output),
         options_(options),
+        finished_packs_(finished_packs),
         destination_(output.get_store(), source.get_retry_timeout(), draw_seed()) {}
 
   Result<CopySummary> run(bool takes_lease) {
@@ -57,6 +62,14 @@ class DatabaseCopier {
     return make_error(deleted_count.error().code, "the copy is complete, but objects of the previous one remain: {}",
                       deleted_count.error().message);
   }
+
+  // After run(). Returns true if the source has a later checkpoint than the one that this attempt has read.
+  bool has_source_advanced() {
+    const Result<Root> root = source_.read_root();
+    return root && root_.checkpoint.id > 0 && root->checkpoint.id > root_.checkpoint.id;
+  }
+  // The bytes that run() had to read. It is UINT64_MAX if it failed before the packs.
+  [[nodiscard]] uint64_t get_required_bytes() const { return required_bytes_; }
 
  private:
   static uint64_t draw_seed() {
@@ -175,7 +188,9 @@ class DatabaseCopier {
     std::unique_ptr<ProgressLog> progress;
     PackCopyOptions options{options_.concurrency, options_.verified_percent, source_.get_retry_timeout()};
     options.corruption_timeout = source_.get_retry_limit().corruption_timeout;
+    options.finished_packs = &finished_packs_;
     options.report_total = [&](uint64_t byte_count) {
+      required_bytes_ = byte_count;
       progress = std::make_unique<ProgressLog>("copying", byte_count);
     };
     options.report_pack = [&](uint64_t byte_count) {
@@ -192,12 +207,38 @@ class DatabaseCopier {
   DatabaseClient& source_;
   DatabaseClient& output_;
   const CopyOptions& options_;
+  FinishedPacks& finished_packs_;
+  uint64_t required_bytes_ = UINT64_MAX;
   Destination destination_;
   std::unique_ptr<PinnedDatabase> pinned_;
   bool is_log_stored_ = false;  // The store has every write that was acknowledged before the run.
   Root root_;
   Catalog catalog_;
 };
+
+// The copier of a standby deletes replaced objects, and grants no lease. So an attempt that misses one is followed by
+// one at the newest checkpoint, which needs only the packs that are new.
+Result<CopySummary> copy_without_lease(DatabaseClient& source, DatabaseClient& output, const CopyOptions& options,
+                                       FinishedPacks& finished_packs) {
+  uint64_t min_required_bytes = UINT64_MAX;
+  for (int stalled_count = 0;;) {
+    DatabaseCopier copier(source, output, options, finished_packs);
+    Result<CopySummary> summary = copier.run(/*takes_lease=*/false);
+    if (!has_error_code(summary, ErrorCode::kNotFound) || options.target.is_past() || !copier.has_source_advanced() ||
+        ping_primary(source)) {
+      return summary;
+    }
+    stalled_count = copier.get_required_bytes() < min_required_bytes ? 0 : stalled_count + 1;
+    min_required_bytes = std::min(min_required_bytes, copier.get_required_bytes());
+    if (stalled_count == kMaxStalledAttemptCount) {
+      return make_error(ErrorCode::kNotFound,
+                        "{}; either that object is lost, or the source replaces its packs faster than they are copied: "
+                        "raise --parallel, or the --retention of its copier",
+                        summary.error().message);
+    }
+    spdlog::info("{}; continuing with the source's newest checkpoint", summary.error().message);
+  }
+}
 
 }  // namespace
 
@@ -211,14 +252,14 @@ Result<CopySummary> copy_database(DatabaseClient& source, const CopyOptions& opt
   const Result<std::unique_ptr<DatabaseClient>> output = DatabaseClient::open_prefix(
       {.store = options.destination, .retry_timeout = source.get_retry_timeout()}, source.get_interrupt_flag());
   FSTORE_RETURN_IF_ERROR(output);
+  FinishedPacks finished_packs;
   if (const Status reply = ping_primary(source); has_error_code(reply, ErrorCode::kUnavailable)) {
     spdlog::info("copying without a lease: {}", reply.error().message);
-    Result<CopySummary> summary = DatabaseCopier(source, **output, options).run(/*takes_lease=*/false);
-    // Only a primary deletes objects, and it can then grant a lease.
+    Result<CopySummary> summary = copy_without_lease(source, **output, options, finished_packs);
     if (!has_error_code(summary, ErrorCode::kNotFound) || !ping_primary(source)) return summary;
     spdlog::info("the source has a primary again; continuing with a lease");
   }
-  return DatabaseCopier(source, **output, options).run(/*takes_lease=*/true);
+  return DatabaseCopier(source, **output, options, finished_packs).run(/*takes_lease=*/true);
 }
 
 }  // namespace fstore::copy

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/format/contents_pack.h"
+#include "storage/format/import.h"
 #include "storage/format/object_keys.h"
+#include "storage/metadata/import_markers.h"
 
 namespace fstore::copy {
 namespace {
@@ -30,6 +32,15 @@ Task<Status> ImportShipper::provide_packs(std::vector<PackUsage> packs) {
   Import& import = imports_[id];
   import.is_committing = true;
   co_await import.task.join();
+  FSTORE_CO_RETURN_IF_ERROR(co_await copy_missing_packs(packs, import));
+  imports_.erase(id);
+  for (const PackUsage& usage : packs) provided_packs_.insert(usage.pack);
+  co_return Status();
+}
+
+// The import has finished uploading `packs`, which are not empty.
+Task<Status> ImportShipper::copy_missing_packs(std::vector<PackUsage> packs, const Import& import) {
+  const LeaseId id = get_pack_import(packs.front().pack);
   // The importer replaces the packs that another history has left under its names.
   Result<PackEtags> etags = PackEtags();
   if (!import.copied_packs.empty()) etags = co_await standby_.retry_request([&] { return list_uploaded_packs(id); });
@@ -42,9 +53,22 @@ Task<Status> ImportShipper::provide_packs(std::vector<PackUsage> packs) {
       missing_packs.push_back(usage);
     }
   }
-  imports_.erase(id);
-  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.copy_packs(std::move(missing_packs)));
-  for (const PackUsage& usage : packs) provided_packs_.insert(usage.pack);
+  co_return co_await standby_.copy_packs(std::move(missing_packs));
+}
+
+// The contents are last, so `fstore import --commit` on the standby finds either all of the import or no staged one.
+Task<Status> ImportShipper::copy_staged_contents(LeaseId id, std::string etag, Import& import) {
+  const std::string key = get_pack_key(get_contents_pack(id));
+  const Result<StoredObject> object = co_await standby_.get_source().get_object({key});
+  FSTORE_CO_RETURN_IF_ERROR(object);
+  Result<ImportContents> contents = decode_object<ImportContents>(*object->body);
+  FSTORE_CO_RETURN_IF_ERROR(contents);
+  std::erase_if(contents->packs, [](const PackUsage& usage) { return usage.live_bytes == 0; });
+  if (!contents->packs.empty())
+    FSTORE_CO_RETURN_IF_ERROR(co_await copy_missing_packs(std::move(contents->packs), import));
+  FSTORE_CO_RETURN_IF_ERROR(co_await write_open_marker(standby_.get_store(), id));
+  FSTORE_CO_RETURN_IF_ERROR(co_await standby_.write_object(key, object->body));
+  note_copied_pack(get_contents_pack(id), {0, std::move(etag)}, import);
   co_return Status();
 }
 
@@ -52,7 +76,8 @@ Task<Result<ImportShipper::PackEtags>> ImportShipper::list_uploaded_packs(LeaseI
   PackEtags etags;
   const auto add_pack = [&](ObjectSummary object) {
     const std::optional<PackId> pack = parse_pack_key(object.key);
-    if (pack && *pack != get_contents_pack(id)) etags.emplace(*pack, std::move(object.etag));
+    // With the token, a resumed importer would rely on packs that the standby may lack.
+    if (pack && *pack != get_token_pack(id)) etags.emplace(*pack, std::move(object.etag));
     return true;
   };
   FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(standby_.get_source(), {get_import_prefix(id)}, add_pack));
@@ -74,16 +99,21 @@ Task<Status> ImportShipper::copy_uploaded_packs(LeaseId id, Import& import) {
   std::vector<std::pair<PackId, std::string>> packs;
   Status status = etags.map([&](PackEtags& listed) {
     for (auto& [pack, etag] : listed) {
-      if (!import.copied_packs.contains(pack)) packs.emplace_back(pack, std::move(etag));
+      const auto copied = import.copied_packs.find(pack);
+      if (copied == import.copied_packs.end() || copied->second.etag != etag) packs.emplace_back(pack, std::move(etag));
     }
+    import.pending_count = packs.size();
   });
-  import.uploaded_count = std::max(import.uploaded_count, import.copied_packs.size() + packs.size());
   report_progress();
+  const bool has_new_contents = !packs.empty() && is_contents_pack(packs.back().first);
+  const size_t pack_count = packs.size() - (has_new_contents ? 1 : 0);
   const TimePoint end_time = start_time + kMinListingInterval + kListingPauseFactor * (get_current_time() - start_time);
   const auto copy_item = [&](size_t index) {
     return copy_uploaded_pack(packs[index].first, packs[index].second, import);
   };
-  if (status) status = co_await inspect::run_concurrently(packs.size(), standby_.get_concurrency(), copy_item);
+  if (status) status = co_await inspect::run_concurrently(pack_count, standby_.get_concurrency(), copy_item);
+  if (status && has_new_contents && !import.is_committing)
+    status = co_await copy_staged_contents(id, packs.back().second, import);
   while (!import.is_committing && get_current_time() < end_time) co_await sleep_for(kMinListingInterval / 4);
   co_return status;
 }
@@ -91,15 +121,19 @@ Task<Status> ImportShipper::copy_uploaded_packs(LeaseId id, Import& import) {
 Task<Status> ImportShipper::copy_uploaded_pack(PackId pack, std::string etag, Import& import) {
   if (import.is_committing) co_return Status();
   const Result<uint32_t> total_bytes = co_await standby_.copy_pack(pack, std::nullopt);
-  co_return total_bytes.map([&](uint32_t byte_count) {
-    import.copied_packs[pack] = {byte_count, std::move(etag)};
-    report_progress();
-  });
+  co_return total_bytes.map(
+      [&](uint32_t byte_count) { note_copied_pack(pack, {byte_count, std::move(etag)}, import); });
+}
+
+void ImportShipper::note_copied_pack(PackId pack, CopiedPack copied, Import& import) const {
+  import.copied_packs[pack] = std::move(copied);
+  --import.pending_count;
+  report_progress();
 }
 
 void ImportShipper::report_progress() const {
   uint64_t pack_count = 0;
-  for (const auto& [id, import] : imports_) pack_count += import.uploaded_count - import.copied_packs.size();
+  for (const auto& [id, import] : imports_) pack_count += import.pending_count;
   progress_.pending_import_pack_count = pack_count;
 }
 

@@ -11,6 +11,7 @@
 namespace fstore::copy {
 
 // Copies the packs of imports while they are being uploaded, because the log after a commit waits for all of them.
+// A staged import also gets the objects that its commit needs after a switch.
 class ImportShipper {
  public:
   ImportShipper(StandbyStore& standby, StandbyProgress& progress) : standby_(standby), progress_(progress) {
@@ -33,14 +34,18 @@ class ImportShipper {
   struct Import {
     bool is_committing = false;
     absl::btree_map<PackId, CopiedPack> copied_packs;
-    size_t uploaded_count = 0;
+    size_t pending_count = 0;  // The listed objects that are not copied yet.
     TaskGroup task;
   };
 
+  // The result includes the contents of a staged import.
   Task<Result<PackEtags>> list_uploaded_packs(LeaseId id);
+  Task<Status> copy_missing_packs(std::vector<PackUsage> packs, const Import& import);
+  Task<Status> copy_staged_contents(LeaseId id, std::string etag, Import& import);
   Task<> follow_import(LeaseId id, Import& import);
   Task<Status> copy_uploaded_packs(LeaseId id, Import& import);
   Task<Status> copy_uploaded_pack(PackId pack, std::string etag, Import& import);
+  void note_copied_pack(PackId pack, CopiedPack copied, Import& import) const;
   void report_progress() const;
 
   StandbyStore& standby_;

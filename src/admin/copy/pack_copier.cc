@@ -92,10 +92,23 @@ class PackCopier {
     }
     summary_.kept_count = summary_.unread_count = packs->size();
     verified_.packs = std::move(*packs);
+    if (options_.finished_packs != nullptr) skip_finished_packs(catalog);
     uint64_t total_bytes = 0;
     for (const auto& [pack, usage] : catalog.packs) total_bytes += unread_packs_.contains(pack) ? 0 : usage.total_bytes;
     options_.report_total(total_bytes);
     co_return Status();
+  }
+
+  void skip_finished_packs(const Catalog& catalog) {
+    for (const auto& [pack, finished] : *options_.finished_packs) {
+      const auto usage = catalog.packs.find(pack);
+      const VerifiedPack* listed = destination_.find_listed_pack(pack);
+      if (usage == catalog.packs.end() || listed == nullptr || listed->object_bytes != finished.verified.object_bytes ||
+          listed->etag_hash != finished.verified.etag_hash || !unread_packs_.insert(pack).second) {
+        continue;
+      }
+      count_finished_pack(finished, usage->second);
+    }
   }
 
   Task<Status> provide_pack(PackUsage usage) {
@@ -103,26 +116,26 @@ class PackCopier {
     if (get_pack_term(usage.pack) == get_pack_term(destination_.get_first_own_pack())) {
       const Result<StoredObject> stored = co_await read_required_pack(destination_.get_store(), usage);
       FSTORE_CO_RETURN_IF_ERROR(stored);
-      verified_.packs.push_back({usage.pack, stored->body->size(), hash_etag(stored->etag)});
-      count_copied_pack(usage.total_bytes);
+      count_finished_pack({{usage.pack, stored->body->size(), hash_etag(stored->etag)}, /*is_copied=*/true}, usage);
       co_return options_.report_pack(usage.total_bytes);
     }
     const VerifiedPack* listed = destination_.find_listed_pack(usage.pack);
     Result<bool> is_intact = false;
     if (listed != nullptr) is_intact = co_await verify_stored_pack(usage);
     FSTORE_CO_RETURN_IF_ERROR(is_intact);
-    if (*is_intact) {
-      ++summary_.kept_count;
-      verified_.packs.push_back(*listed);
-    } else {
-      FSTORE_CO_RETURN_IF_ERROR(co_await copy_pack(usage));
-    }
+    Result<VerifiedPack> verified = *is_intact ? *listed : VerifiedPack();
+    if (!*is_intact) verified = co_await copy_pack(usage);
+    FSTORE_CO_RETURN_IF_ERROR(verified);
+    const FinishedPack finished{*verified, /*is_copied=*/!*is_intact};
+    count_finished_pack(finished, usage);
+    if (options_.finished_packs != nullptr) (*options_.finished_packs)[usage.pack] = finished;
     co_return options_.report_pack(usage.total_bytes);
   }
 
-  void count_copied_pack(uint64_t byte_count) {
-    ++summary_.copied_count;
-    summary_.copied_bytes += byte_count;
+  void count_finished_pack(const FinishedPack& finished, const PackUsage& usage) {
+    verified_.packs.push_back(finished.verified);
+    ++(finished.is_copied ? summary_.copied_count : summary_.kept_count);
+    if (finished.is_copied) summary_.copied_bytes += usage.total_bytes;
   }
 
   Task<Result<bool>> verify_stored_pack(PackUsage usage) {
@@ -134,7 +147,7 @@ class PackCopier {
     co_return has_checksum(*stored->body, *expected);
   }
 
-  Task<Status> copy_pack(PackUsage usage) {
+  Task<Result<VerifiedPack>> copy_pack(PackUsage usage) {
     const std::string key = get_pack_key(usage.pack);
     if (destination_.find_previous_pack(usage.pack) != nullptr) {
       ++summary_.repaired_count;
@@ -143,12 +156,10 @@ class PackCopier {
     }
     const Result<StoredObject> pack = co_await read_required_pack(source_, usage);
     if (!pack) co_return make_error(pack.error().code, "'{}' of the source: {}", key, pack.error().message);
-    count_copied_pack(usage.total_bytes);
     const Result<std::string> etag =
         co_await write_verified_object(destination_.get_store(), key, pack->body, options_.retry_timeout);
     FSTORE_CO_RETURN_IF_ERROR(etag);
-    verified_.packs.push_back({usage.pack, pack->body->size(), hash_etag(*etag)});
-    co_return Status();
+    co_return VerifiedPack{usage.pack, pack->body->size(), hash_etag(*etag)};
   }
 
   static bool has_checksum(std::string_view pack, std::string_view checksum) {

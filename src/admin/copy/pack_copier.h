@@ -25,12 +25,21 @@ class VerifierThreads {
 
 Future<inspect::PackCheck> start_pack_check(Executor& executor, SharedBytes body, const PackUsage& usage);
 
+// A pack that this process has verified in the destination.
+struct FinishedPack {
+  VerifiedPack verified;
+  bool is_copied = false;
+};
+using FinishedPacks = absl::btree_map<PackId, FinishedPack>;
+
 struct PackCopyOptions {
   size_t concurrency = 32;
   size_t verified_percent = 1;  // The share of the unchanged packs to read again, rounded up.
   Duration retry_timeout = 2min;
   Duration corruption_timeout{};     // A corrupt pack is read a few times in any case.
   std::vector<Executor*> executors;  // They verify the pages. If empty, the caller's does.
+  // If set, it gets the packs that this call finishes. Those that it has are not read again while they are unchanged.
+  FinishedPacks* finished_packs = nullptr;
   // Called once, with the bytes of all packs that will be read.
   std::function<void(uint64_t byte_count)> report_total = [](uint64_t) {};
   // Called after each pack that was read. An error stops the copy.

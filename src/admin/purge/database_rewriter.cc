@@ -163,11 +163,11 @@ class DatabaseRewriter {
     TimePoint progress_time = admission_time;
     for (TimePoint log_time = admission_time; !waiting.empty() || !pending.empty();) {
       admit_items(waiting, pending, admission_time);
-      const size_t pending_count = pending.size();
-      if (!pending.empty())
-        FSTORE_CO_RETURN_IF_ERROR(co_await retry([&] { return remove_finished_items(step, pending); }));
+      Result<bool> has_advanced = true;
+      if (!pending.empty()) has_advanced = co_await retry([&] { return remove_finished_items(step, pending); });
+      FSTORE_CO_RETURN_IF_ERROR(has_advanced);
       const TimePoint now = get_current_time();
-      if (pending.empty() || pending.size() < pending_count) progress_time = now;
+      if (*has_advanced) progress_time = now;
       if (now - progress_time > options_.timeout && step == PurgeStep::kMerge) {
         const Result<bool> has_progressed = co_await retry([&] { return update_bases(pending); });
         FSTORE_CO_RETURN_IF_ERROR(has_progressed);
@@ -220,25 +220,26 @@ class DatabaseRewriter {
     }
   }
 
-  Task<Status> remove_finished_items(PurgeStep step, std::vector<WorkItem>& pending) {
+  // Returns true if it has removed one, or if the primary reports progress.
+  Task<Result<bool>> remove_finished_items(PurgeStep step, std::vector<WorkItem>& pending) {
     PurgeRequest request{step, catalog_.checkpoint.id};
     for (const WorkItem& item : pending) request.ids.push_back(item.id);
-    if (step == PurgeStep::kMerge && sends_rate_) request.bytes_per_second = options_.bytes_per_second;
+    if (step != PurgeStep::kRewrite && sends_rate_) request.bytes_per_second = options_.bytes_per_second;
     PurgeReply is_finished = co_await call_primary_(request);
     if (request.bytes_per_second > 0 && has_error_code(is_finished, ErrorCode::kInvalidArgument)) {
       sends_rate_ = false;
       request.bytes_per_second = 0;
-      is_finished = co_await call_primary_(std::move(request));
+      is_finished = co_await call_primary_(request);
     }
     FSTORE_CO_RETURN_IF_ERROR(is_finished);
-    if (is_finished->size() != pending.size()) {
+    if (is_finished->size() != request.get_reply_size()) {
       co_return make_error(ErrorCode::kCorrupt, "the reply to PURGE has {} elements, expected {}", is_finished->size(),
-                           pending.size());
+                           request.get_reply_size());
     }
     for (size_t index = 0; const WorkItem& item : std::exchange(pending, {})) {
       if (!(*is_finished)[index++]) pending.push_back(item);
     }
-    co_return Status();
+    co_return std::ranges::count(*is_finished, true) > 0;
   }
 
   ObjectStore& store_;

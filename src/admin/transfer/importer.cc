@@ -16,10 +16,8 @@ namespace {
 
 constexpr size_t kNamesPerRequest = 100'000;
 
-// Named like a pack that no attempt uses, so it exists at least for as long as the import is open.
-std::string get_token_key(LeaseId import) {
-  return get_pack_key(get_first_import_pack(import) + (PackId{kMaxAttemptCount} * kPacksPerAttempt));
-}
+// Named like a pack, so it exists at least for as long as the import is open.
+std::string get_token_key(LeaseId import) { return get_pack_key(get_token_pack(import)); }
 
 // Avoids the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
 Status check_tables_are_new(DatabaseClient& database, std::span<const std::string> names) {
@@ -145,7 +143,7 @@ class Importer {
     if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
       return make_repeated_commit_error(*status);
     }
-    if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxAttemptCount) {
+    if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxImportAttemptCount) {
       spdlog::warn("import {} has ended, so its uploads are repeated", attempt_.import);
       return begin_import();
     }

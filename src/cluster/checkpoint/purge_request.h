@@ -26,9 +26,12 @@ struct PurgeRequest {
   PurgeStep step = PurgeStep::kMerge;
   uint64_t checkpoint_id = 0;
   std::vector<uint64_t> ids;
-  uint64_t bytes_per_second = 0;  // With kMerge, the limit for each table unless it is 0.
+  uint64_t bytes_per_second = 0;  // Unless it is 0, the limit for each merge, or for the scans of all sweeps.
 
   [[nodiscard]] bool takes_ids() const { return step <= PurgeStep::kRewrite; }
+  // If so, the reply has a further element: whether a sweep of `ids` has advanced since the previous request.
+  [[nodiscard]] bool reports_progress() const { return step == PurgeStep::kExpire && bytes_per_second > 0; }
+  [[nodiscard]] size_t get_reply_size() const { return ids.size() + (reports_progress() ? 1 : 0); }
 };
 
 // Whether the step is finished: one element for each id, or one for a step without ids.

@@ -44,13 +44,18 @@ void DeadlineTracker::note_committed_record(const LogRecord& record, bool has_de
 
 uint64_t DeadlineTracker::get_min_deadline_ms() const {
   const auto get_first = [](const Order& order) { return order.empty() ? kNoDeadlineMs : order.begin()->first; };
-  return std::min(get_first(waiting_tables_), get_first(sweeping_tables_));
+  return std::min({get_first(waiting_tables_), get_first(sweeping_tables_), get_first(skipped_deadlines_)});
 }
 
 std::optional<uint64_t> DeadlineTracker::find_min_deadline_ms(TableId table) const {
   const auto entry = tables_.find(table);
   if (entry == tables_.end() || uncommitted_drops_.contains(table)) return std::nullopt;
-  return entry->second.min_deadline_ms;
+  return std::min(entry->second.min_deadline_ms, entry->second.skipped_deadline_ms);
+}
+
+bool DeadlineTracker::has_skipped_rows(TableId table) const {
+  const auto entry = tables_.find(table);
+  return entry != tables_.end() && entry->second.skipped_deadline_ms != kNoDeadlineMs;
 }
 
 Task<> DeadlineTracker::wait_for_deadlines() {
@@ -64,10 +69,13 @@ std::optional<TableId> DeadlineTracker::begin_sweep(uint64_t time_ms) {
   return table;
 }
 
-void DeadlineTracker::finish_sweep(TableId table, uint64_t min_deadline_ms) {
+void DeadlineTracker::finish_sweep(TableId table, uint64_t min_deadline_ms, uint64_t skipped_deadline_ms) {
   const uint64_t min_new_deadline_ms = tables_.at(table).min_new_deadline_ms.value_or(kNoDeadlineMs);
   remove_table(table);
   add_deadline(table, std::min(min_deadline_ms, min_new_deadline_ms));
+  if (skipped_deadline_ms == kNoDeadlineMs) return;
+  tables_.at(table).skipped_deadline_ms = skipped_deadline_ms;
+  skipped_deadlines_.insert({skipped_deadline_ms, table});
 }
 
 void DeadlineTracker::add_deadline(TableId table, uint64_t deadline_ms) {
@@ -84,6 +92,7 @@ void DeadlineTracker::remove_table(TableId table) {
   const auto entry = tables_.find(table);
   if (entry == tables_.end()) return;
   get_order(entry->second).erase({entry->second.min_deadline_ms, table});
+  skipped_deadlines_.erase({entry->second.skipped_deadline_ms, table});
   tables_.erase(entry);
 }
 

@@ -35,12 +35,15 @@ class DeadlineTracker {
 
   // Returns a table whose bound has expired and that is not being swept, if there is one.
   std::optional<TableId> begin_sweep(uint64_t time_ms);
-  // `min_deadline_ms` bounds the rows that the sweep has left in place.
-  void finish_sweep(TableId table, uint64_t min_deadline_ms);
+  // The two deadlines together bound the rows that the sweep has left in place. `skipped_deadline_ms`, that of the rows
+  // which it could not read, starts no sweep, so `min_deadline_ms` must then be the time of a retry at the latest.
+  void finish_sweep(TableId table, uint64_t min_deadline_ms, uint64_t skipped_deadline_ms);
+  [[nodiscard]] bool has_skipped_rows(TableId table) const;
 
  private:
   struct Table {
     uint64_t min_deadline_ms = kNoDeadlineMs;
+    uint64_t skipped_deadline_ms = kNoDeadlineMs;
     // During a sweep, the bound of the rows committed since its start.
     std::optional<uint64_t> min_new_deadline_ms;
   };
@@ -53,6 +56,7 @@ class DeadlineTracker {
   boost::unordered_flat_map<TableId, Table> tables_;
   Order waiting_tables_;
   Order sweeping_tables_;
+  Order skipped_deadlines_;
   boost::unordered_flat_set<TableId> uncommitted_drops_;
   size_t uncommitted_count_ = 0;  // Of the records that have deadlines.
   Signal table_added_;

@@ -21,6 +21,7 @@ struct Candidate {
   std::string_view key;
   size_t layer_index;  // The memtables, the runs and the base, newest first.
   size_t byte_count;
+  uint64_t deadline_ms;
 };
 
 class ExpiredRowFinder {
@@ -78,9 +79,13 @@ class ExpiredRowFinder {
     return false;
   }
 
+  void note_skipped_rows(uint64_t deadline_ms) {
+    step_.skipped_deadline_ms = std::min(step_.skipped_deadline_ms, deadline_ms);
+  }
+
   void add_version(const Row& row, size_t byte_count) {
     if (!note_deadline(row.deadline_ms) || row.deadline_ms < range_.min_deadline_ms) return;
-    candidates_.push_back({row.key, layer_.index, byte_count});
+    candidates_.push_back({row.key, layer_.index, byte_count, row.deadline_ms});
     ++layer_.candidate_count;
   }
 
@@ -99,6 +104,7 @@ class ExpiredRowFinder {
 
   void scan_subtree(const Subtree& subtree) {
     if (!note_deadline(subtree.min_deadline_ms)) return;
+    if (range_.unreadable_pages.contains(subtree.page.key)) return note_skipped_rows(subtree.min_deadline_ms);
     const PageView page = loader_.find_page(subtree.page);
     // An interior page stands for many leaves.
     if (!page) layer_.missing_bytes += subtree.level > 0 ? kMaxReadAheadBytes : subtree.page.get_plain_length();
@@ -122,14 +128,14 @@ class ExpiredRowFinder {
     for (const Candidate& candidate : candidates_) {
       if (try_end_before(candidate.key, lookup_bytes_ >= kMaxLookupBytes)) return;
       step_.scanned_bytes += kRowCostBytes;
-      if (has_newer_version(candidate)) continue;
+      if (may_have_newer_version(candidate)) continue;
       step_.expired_keys.emplace_back(candidate.key);
       step_.expired_bytes += candidate.byte_count + kRowCostBytes;
     }
   }
 
   // The result is meaningless if it notes missing pages.
-  bool has_newer_version(const Candidate& candidate) {
+  bool may_have_newer_version(const Candidate& candidate) {
     const HashedKey key(candidate.key);
     const size_t memtable_count = std::min(candidate.layer_index, snapshot_.memtables.size());
     for (size_t index = 0; index < memtable_count; ++index) {
@@ -137,9 +143,16 @@ class ExpiredRowFinder {
     }
     TableQuery query{{trees_.runs.first(candidate.layer_index - memtable_count)}, key};
     find_table_rows({&query, 1}, loader_);
-    for (const PageReference& page : loader_.get_missing_pages().last(query.result.missing_page_count)) {
-      lookup_bytes_ += page.get_plain_length();
+    const auto missing_pages = loader_.get_missing_pages().last(query.result.missing_page_count);
+    const auto is_unreadable = [&](const PageReference& page) { return range_.unreadable_pages.contains(page.key); };
+    if (std::ranges::any_of(missing_pages, is_unreadable)) {
+      std::vector<PageReference> pages = loader_.take_missing_pages();
+      pages.resize(pages.size() - query.result.missing_page_count);
+      for (const PageReference& page : pages) loader_.note_missing_page(page);
+      note_skipped_rows(candidate.deadline_ms);
+      return true;
     }
+    for (const PageReference& page : missing_pages) lookup_bytes_ += page.get_plain_length();
     if (query.result.row) lookup_bytes_ += query.result.row->value.size();
     return query.result.row.has_value();
   }

@@ -14,7 +14,7 @@ Result<PurgeRequest> parse_purge_command(Arguments arguments) {
       std::ranges::find_if(kPurgeStepNames, [&](std::string_view step) { return is_keyword(arguments[1], step); });
   PurgeRequest request{static_cast<PurgeStep>(name - kPurgeStepNames.begin())};
   Arguments ids = arguments.subspan(3);
-  if (request.step == PurgeStep::kMerge && ids.size() > 2 && is_keyword(ids[ids.size() - 2], "RATE")) {
+  if (request.step <= PurgeStep::kMerge && ids.size() > 2 && is_keyword(ids[ids.size() - 2], "RATE")) {
     const Result<uint64_t> rate = parse_unsigned_integer("RATE", ids.back());
     FSTORE_RETURN_IF_ERROR(rate);
     request.bytes_per_second = *rate;

@@ -54,6 +54,20 @@ class PurgeTest : public ClusterFixture {
     wait_for_collection();
   }
 
+  // The primary then has none of the pages in memory, and a row of most leaves expires in a few seconds.
+  void restart_primary_before_expiry() {
+    fill_table("t", 50'000, 'a');
+    CommandLine command{"ROW.PUTEX", "t", "60000"};
+    for (size_t index = 0; index < 50'000; index += 20) command.insert(command.end(), {make_key(index), kMarker});
+    const TimePoint expiry_time = get_time() + 1min;
+    commit_write(command);
+    run_purge();
+    get_node(1).crash();
+    restart_node(0);
+    wait_for_takeover(0);
+    run_for(expiry_time - get_time() - 1s);
+  }
+
   purge::RewriteOptions purge_options_;
   std::optional<MemoryObjectStore> store_;
   std::optional<Executor::Scope> scope_;
@@ -117,6 +131,33 @@ TEST_F(PurgeTest, ObeysItsRateAndContinuesAfterAFailover) {
   EXPECT_THAT(wait_for_deletions(wait_for_value(rewrite)).keys, IsEmpty());
   EXPECT_THAT(find_marked_keys(), IsEmpty());
   EXPECT_EQ(scan_table(2, "t"), expected);
+}
+
+TEST_F(PurgeTest, TimeoutAllowsASweepThatProgresses) {
+  restart_primary_before_expiry();
+  get_store(0).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.operation == StoreOperation::kGet && request.key.starts_with("packs/")) behavior.request_latency = 2s;
+  });
+  run_for(4s);
+  purge_options_.timeout = 8s;
+  const auto rewrite = start_rewrite();
+  run_for(10s);
+  ASSERT_GT(get_engine(0).get_expiry_statistics().table_count, 0);
+  ASSERT_FALSE(rewrite.is_ready());
+  get_store(0).set_request_hook({});
+  EXPECT_THAT(wait_for_deletions(wait_for_value(rewrite)).keys, IsEmpty());
+  EXPECT_THAT(find_marked_keys(), IsEmpty());
+}
+
+TEST_F(PurgeTest, TimeoutEndsTheWaitForASweepThatSkipsPages) {
+  restart_primary_before_expiry();
+  get_store(0).add_fault_rule(
+      {StoreOperation::kGet, find_marked_keys().at(5), StoreFault::kFailRequest, ErrorCode::kNotFound});
+  run_for(4s);
+  purge_options_.timeout = 20s;
+  const auto summary = get_cluster().get_scheduler().wait_for_future(start_rewrite(), 5min);
+  ASSERT_FALSE(summary);
+  EXPECT_THAT(summary.error().message, testing::HasSubstr("deleting expired rows: no progress on 't'"));
 }
 
 TEST_F(PurgeTest, FinishesOnATableThatGetsARunInEveryCheckpoint) {

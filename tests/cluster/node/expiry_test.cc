@@ -231,6 +231,49 @@ TEST_F(ExpiryTest, RowsVanishOnTimeWhileTheirPagesAreUnreadable) {
   EXPECT_EQ(get_statistics(0).expired_row_count, 1000);
 }
 
+TEST_F(ExpiryTest, SweepSkipsLostPagesAndReturnsToThem) {
+  start_cluster();
+  put_expiring_rows("t", 20s, 1000);
+  wait_for_merges();
+  get_node(1).crash();
+  for (const std::string& key : list_keys("packs/"))
+    get_store(0).add_fault_rule({kGet, key, kFailRequest, ErrorCode::kNotFound});
+  restart_node(0);
+  run_for(30s);
+  for (uint64_t row_count = 1; row_count <= 3; ++row_count) {
+    commit_write({"ROW.PUTEX", "t", "500", fmt::format("readable{}", row_count), "value"});
+    run_for(10s);
+    EXPECT_EQ(get_statistics(0).expired_row_count, row_count);
+  }
+  EXPECT_GT(get_statistics(0).sweep_lag_ms, 30'000);
+  remove_faults(0);
+  wait_for_sweeps(0);
+  EXPECT_EQ(get_statistics(0).expired_row_count, 1003);
+}
+
+TEST_F(ExpiryTest, SweepKeepsARowWhoseNewerVersionIsUnreadable) {
+  start_cluster();
+  fill_table("t", 10'000, 'a');
+  put_expiring_rows("t", 1min, 2000);
+  wait_for_merges();
+  const std::vector<std::string> base_keys = list_keys("packs/");
+  put_row(make_key(5), "permanent");
+  wait_for_checkpoint();
+  get_node(1).crash();
+  for (const std::string& key : list_keys("packs/")) {
+    if (std::ranges::count(base_keys, key) == 0)
+      get_store(0).add_fault_rule({kGet, key, kFailRequest, ErrorCode::kNotFound});
+  }
+  restart_node(0);
+  run_for(90s);
+  EXPECT_GT(get_branch_count("sweep skipped an unreadable page"), 0);
+  remove_faults(0);
+  wait_for_sweeps(0);
+  EXPECT_EQ(get_statistics(0).expired_row_count, 1999);
+  EXPECT_EQ(read_row(0, make_key(5)), read_row(kFollower, make_key(5)));
+  EXPECT_EQ(count_rows(kFollower), "8001");
+}
+
 TEST_F(ExpiryTest, SchemaChangesCarryOrDiscardDeadlines) {
   start_cluster();
   commit_write({"TABLE.CREATE", "renamed", "truncated", "dropped"});
