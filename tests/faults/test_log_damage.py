@@ -589,6 +589,43 @@ def test_successor_restores_the_last_segment_of_the_log_nodes(cluster):
     assert run_command(cluster, "inspect", verify=True).returncode == 0
 
 
+def start_idle_cluster_on_log_nodes(cluster):
+    """Returns the primary, a follower, and the key of the segment with the last write, which no checkpoint has."""
+    cluster.uses_log_nodes = True
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h")
+    client = primary.connect()
+    client.write_to_store("TABLE.CREATE", "orders")
+    time.sleep(0.5)  # Until then, the follower may still read the log from the store.
+    successor.wait_for_info(applied_position=client.write_to_store("ROW.PUT", "orders", "1", "paid"))
+    return primary, successor, max(cluster.store.list_objects("log/"))
+
+
+@pytest.mark.parametrize("keeps_log_nodes", [False, True])
+def test_successor_needs_no_lost_last_segment_of_a_replaced_generation(cluster, keeps_log_nodes):
+    primary, successor, key = start_idle_cluster_on_log_nodes(cluster)
+    if keeps_log_nodes:
+        cluster.log_nodes[0].restart()
+    else:
+        assert cluster.run_log_command(store_only=True).returncode == 0
+    wait_until(lambda: max(cluster.store.list_objects("log/")) > key, "a segment follows the switch")
+    time.sleep(0.2)  # For a heartbeat, which the reply to the next read follows.
+    assert successor.connect().read_latest("ROW.GET", "orders", "1") == b"paid"
+    cluster.store.delete_object(key)
+    primary.kill()
+    assert successor.connect().call("PROMOTE") == "OK"
+    assert successor.connect().read_latest("ROW.GET", "orders", "1") == b"paid"
+
+
+@pytest.mark.xfail(reason="a follower reads the slot of its last batch from the store")
+def test_successor_needs_no_damaged_last_segment_of_the_log_nodes(cluster):
+    primary, successor, key = start_idle_cluster_on_log_nodes(cluster)
+    cluster.store.put_object(key, cluster.store.get_object(key)[:-1])
+    primary.kill()
+    successor.connect().send("PROMOTE")
+    wait_until(lambda: successor.has_info(role="primary"), "the follower takes over", timeout_s=5)
+
+
 @pytest.mark.parametrize("uses_log_nodes", [False, True])
 def test_deposed_primary_serves_no_stale_read(cluster, uses_log_nodes):
     """Its late update replaces the root while no later primary runs."""

@@ -47,8 +47,8 @@ void LogWriter::advance_log() {
   request_batch();
 }
 
-void LogWriter::resume_batches() {
-  if (is_cut_requested_) advance_log();
+void LogWriter::resume_batches(bool needs_batch) {
+  if (needs_batch || is_cut_requested_) advance_log();
   state_changed_.notify_all();
 }
 

@@ -45,7 +45,7 @@ class LogWriter {
   // Has a batch added to the log even if it stays empty.
   void advance_log();
   // Called when the appender's limits may have changed.
-  void resume_batches();
+  void resume_batches(bool needs_batch);
   // Ends the next batch that may have one with a checkpoint cut.
   void request_cut();
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }

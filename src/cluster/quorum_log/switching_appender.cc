@@ -402,7 +402,8 @@ void SwitchingAppender::finish_switch(const Root& root) {
   backup_.cancel_all();
   backup_.spawn(back_up_root(root));
   switched_.notify_all();
-  callbacks_.on_resume();
+  // Until a later batch closes the last slot, a follower must read that from the store, which now has the only copy.
+  callbacks_.on_resume(is_segment_open_ && !is_closing_);
 }
 
 Task<std::optional<Root>> SwitchingAppender::store_generation(LogGeneration generation) {

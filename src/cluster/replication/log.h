@@ -68,7 +68,8 @@ struct AppendedBatch {
 
 struct AppenderCallbacks {
   absl::AnyInvocable<void(Duration)> on_upload;  // With the duration of each write to the store.
-  Callback on_resume;                            // LogAppender::get_limits() allows batches or cuts again.
+  // LogAppender::get_limits() allows batches or cuts again. With `needs_batch`, one must follow even without writes.
+  absl::AnyInvocable<void(bool needs_batch)> on_resume;
   // These two are only for batches that commit before they are stored. The first precedes the commit of a cut that ends
   // before `sequence`. The second reports that the store has the slots before `sequence`, which end at `position`.
   absl::AnyInvocable<void(uint64_t sequence, BatchCursor cursor)> on_cut;
