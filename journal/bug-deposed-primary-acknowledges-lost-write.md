@@ -26,5 +26,8 @@ So it also looks for the successor's first segment before each commit, which cov
 An independent reviewer (a model) found that an error of that GET counted as absence. It is now repeated until the store answers, so commits wait while
 it fails (`tests/faults/test_log_fencing_and_repair.py`).
 
-**Test.** `test_deposed_primary_that_replaces_the_seal_commits_nothing` and `test_primary_acknowledges_no_write_into_a_replaced_database` in
+On log nodes that check was missing, as running the same test with them showed: the deposed primary's upload replaced the seal, and its switch away from the sealed members committed the write.
+A switch now looks for the successor's segments too, from the slot of the last committed batch on. That prolongs it by one GET.
+
+**Test.** `test_switch_of_a_deposed_primary_commits_nothing_after_the_root_and_the_seal_are_replaced`, `test_deposed_primary_that_replaces_the_seal_commits_nothing` and `test_primary_acknowledges_no_write_into_a_replaced_database` in
 `tests/faults/test_log_damage.py`.

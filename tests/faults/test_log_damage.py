@@ -1,7 +1,7 @@
 """The store loses a log object, denies that one exists, or ignores the condition of a PUT."""
 
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -381,6 +381,30 @@ def test_deposed_primary_commits_nothing_after_both_the_root_and_the_seal_are_re
     cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": "/log/"})
     deposed.resume()
     deposed.connect().expect_error("INDETERMINATE", "ROW.PUT", "t", "deposed", "value")
+
+
+@pytest.mark.parametrize("keeps_log_nodes", [False, True])
+def test_switch_of_a_deposed_primary_commits_nothing_after_the_root_and_the_seal_are_replaced(cluster, keeps_log_nodes):
+    cluster.uses_log_nodes = True
+    deposed = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
+    client = deposed.connect()
+    deposed.store_proxy.reject_requests("PUT")
+    client.write("TABLE.CREATE", "t")
+    deposed.pause()
+    old_root = cluster.store.get_object("root")
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write_to_store("ROW.PUT", "t", "successor", "value")
+    for node in [successor] if keeps_log_nodes else [successor, *cluster.log_nodes]:
+        node.kill()
+    cluster.store.put_object("root", old_root)
+    cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": "/log/"})
+    deposed.store_proxy.heal()
+    client.send("ROW.PUT", "t", "deposed", "value")
+    deposed.resume()
+    with suppress(ConnectionError):  # It exits once it has found the successor's segment.
+        assert get_error_code(client.receive())
+    deposed.popen.kill()
+    deposed.wait_for_exit()
 
 
 def test_primary_acknowledges_no_write_into_a_replaced_database(cluster):

@@ -1,5 +1,8 @@
 """Takeovers from log nodes that are slow, or that do not answer yet."""
 
+import os
+import time
+
 import pytest
 
 from harness.log_node import wait_for_log_node
@@ -9,10 +12,10 @@ from harness.waiting import wait_until
 MIB = 1 << 20
 
 
-def start_database(cluster):
+def start_database(cluster, **options):
     """Returns the primary, and the proxies through which the nodes reach the log nodes."""
     cluster.uses_log_nodes = False
-    primary = cluster.start_primary(use_proxies=True)
+    primary = cluster.start_primary(use_proxies=True, **options)
     links = [cluster.start_proxy(cluster.start_log_node().port) for _ in range(3)]
     assert cluster.run_log_command(nodes=",".join(format_address(link.port) for link in links)).returncode == 0
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -78,3 +81,43 @@ def test_candidate_that_receives_a_large_batch_is_not_replaced(cluster):
     for follower in followers:
         assert "takeover from a stalled primary" not in follower.read_log()
         assert list_keys(follower) == [b"large", b"last"]
+
+
+@pytest.mark.page_store
+def test_first_candidate_recovers_a_long_log(cluster, pytestconfig):
+    """With --long it is 1 GiB, and the time and the memory count too."""
+    is_long = pytestconfig.getoption("--long")
+    row_count, bytes_per_second = (1024, 40_000_000) if is_long else (48, 6_000_000)
+    options = {"memory_cache": "8GiB" if is_long else "512MiB", "checkpoint_interval": "1s"}
+    cluster.start_store("s3")
+    primary, links = start_database(cluster, **options)
+    followers = [cluster.start_follower(promotable=True, **options) for _ in range(3)]
+    primary.wait_for_info(connected_followers=3)
+    # The followers could otherwise replace the primary while it is filling the log.
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"]})
+    client, value = primary.connect(), os.urandom(MIB)
+    for index in range(row_count):
+        client.write("ROW.PUT", "t", index, value)
+    for follower in followers:
+        assert len(list_keys(follower)) == row_count
+    for link in links:
+        link.limit_replies(bytes_per_second)
+    initial_bytes = max(follower.get_resident_bytes() for follower in followers)
+    primary.kill()
+    cluster.page_store.set_faults()
+
+    start_time = time.monotonic()
+    successor = wait_until(
+        lambda: next((node for node in followers if node.has_info(role="primary")), None), "a follower takes over"
+    )
+    duration_s, link_time_s = time.monotonic() - start_time, row_count * MIB / bytes_per_second
+    added_bytes = successor.get_peak_resident_bytes() - initial_bytes
+    print(f"{duration_s:.1f} s, link {link_time_s:.1f} s, {initial_bytes >> 20} + {added_bytes >> 20} MiB")
+    successor.connect().write("ROW.PUT", "t", "later", "")
+    for follower in followers:
+        assert "takeover from a stalled primary" not in follower.read_log()
+        assert len(list_keys(follower)) == row_count + 1
+    if is_long:
+        assert successor.has_info(term=2)
+        assert duration_s <= 2 * link_time_s
+        assert added_bytes <= 256 * MIB

@@ -64,7 +64,8 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
 }
 
 AppenderCallbacks Primary::make_appender_callbacks() {
-  return {[this](Duration duration) { publisher_.record_log_write(duration); }, [this](bool needs_batch) { writer_.resume_batches(needs_batch); },
+  return {[this](Duration duration) { publisher_.record_log_write(duration); },
+          [this](bool needs_batch) { writer_.resume_batches(needs_batch); },
           [this](uint64_t sequence, BatchCursor cursor) { feedback_->stored_cuts.add_cut(sequence, cursor); },
           [this](uint64_t sequence, Position position) {
             feedback_->stored_cuts.mark_stored(sequence);

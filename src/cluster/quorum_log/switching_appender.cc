@@ -339,13 +339,16 @@ Task<bool> SwitchingAppender::is_store_working() {
 Task<> SwitchingAppender::switch_with_overlap(quorum::GenerationMembers members) {
   const TimePoint start_time = get_current_time();
   LogGeneration generation{generation_.serial + 1, members.addresses, next_slot_.term, members.id.nonce};
+  const uint64_t committed_sequence = get_committed_sequence();
   generation.first_sequence = co_await generation_appender_->start_overlap(std::move(members), generation.serial);
   const std::optional<Root> root = co_await store_generation(std::move(generation));
   if (!root) {
     if (!is_deposed()) co_await switch_with_pause({});
     co_return;
   }
-  if (!co_await confirm_switch(root->generation)) co_return;
+  if (!co_await confirm_stored_slots(committed_sequence, root->generation.first_sequence) ||
+      !co_await confirm_switch(root->generation))
+    co_return;
   record_rare_branch("generation replaced without a pause");
   co_await generation_appender_->finish_overlap();
   spdlog::info("writes commit on the log nodes {} after an overlap of {} ms", fmt::join(root->generation.members, ", "),
@@ -355,6 +358,7 @@ Task<> SwitchingAppender::switch_with_overlap(quorum::GenerationMembers members)
 
 Task<> SwitchingAppender::switch_with_pause(quorum::GenerationMembers members) {
   pause_time_ = pause_time_.value_or(get_current_time());
+  const uint64_t committed_sequence = generation_appender_ ? get_committed_sequence() : 0;
   if (generation_appender_) {
     co_await generation_appender_->store_all_batches();
     next_slot_ = generation_appender_->get_archiver().get_end_slot();
@@ -372,7 +376,10 @@ Task<> SwitchingAppender::switch_with_pause(quorum::GenerationMembers members) {
   if (!root) root = co_await store_generation(make_closed_generation());
   if (!root) co_return;
 
-  if (generation_appender_) generation_appender_->commit_all_batches();
+  if (generation_appender_) {
+    if (!co_await confirm_stored_slots(committed_sequence, slot.sequence)) co_return;
+    generation_appender_->commit_all_batches();
+  }
   if (root->generation.is_open() && !co_await confirm_switch(root->generation)) co_return;
   generation_appender_.reset();
   store_appender_.reset();
@@ -432,9 +439,28 @@ LogGeneration SwitchingAppender::make_closed_generation() const {
 
 // A successor reads the root after it has stored its seal, which is never collected. So one that has missed the update
 // has sealed the log before it.
-Task<bool> SwitchingAppender::confirm_switch(LogGeneration generation) {
+Task<bool> SwitchingAppender::confirm_switch(const LogGeneration& generation) {
+  return rule_out_successor(
+      [this, first_sequence = generation.first_sequence] { return is_log_sealed(first_sequence); });
+}
+
+// A successor stores every committed batch that follows its seal under the same sequence, and then a segment of its
+// own.
+Task<bool> SwitchingAppender::confirm_stored_slots(uint64_t first_sequence, uint64_t end_sequence) {
+  return rule_out_successor(
+      [=, this] { return find_log_object(replica_.store, {next_slot_.term + 1, first_sequence}, end_sequence); });
+}
+
+uint64_t SwitchingAppender::get_committed_sequence() const {
+  const std::deque<UncommittedBatches::Batch>& batches = uncommitted_batches_.get_batches();
+  const LogSlot next_slot =
+      batches.empty() ? generation_appender_->get_archiver().get_end_slot() : batches.front().slot;
+  return std::max<uint64_t>(next_slot.sequence, 1) - 1;
+}
+
+Task<bool> SwitchingAppender::rule_out_successor(absl::AnyInvocable<Task<Result<bool>>()> find_successor) {
   for (Backoff backoff; !is_deposed(); co_await backoff.sleep()) {
-    const Result<bool> is_sealed = co_await is_log_sealed(generation.first_sequence);
+    const Result<bool> is_sealed = co_await find_successor();
     if (is_sealed == false) co_return true;
     if (is_sealed) replica_.roots.mark_term_sealed(next_slot_.term);
     if (!is_sealed) {

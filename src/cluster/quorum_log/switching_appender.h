@@ -68,7 +68,13 @@ class SwitchingAppender final : public LogAppender {
   Task<std::optional<Root>> store_generation(LogGeneration generation);
   // For the stored `generation`. Returns false if another node has taken over, and ends this node if the root hides
   // that.
-  Task<bool> confirm_switch(LogGeneration generation);
+  Task<bool> confirm_switch(const LogGeneration& generation);
+  // The same for the stored slots from `first_sequence` to before `end_sequence`, whose PUT may have replaced a seal.
+  Task<bool> confirm_stored_slots(uint64_t first_sequence, uint64_t end_sequence);
+  // Repeats `find_successor` until it succeeds. See confirm_switch().
+  Task<bool> rule_out_successor(absl::AnyInvocable<Task<Result<bool>>()> find_successor);
+  // That of the last committed batch, or an earlier one.
+  [[nodiscard]] uint64_t get_committed_sequence() const;
   // Whether a successor had sealed the log before the call. No slot before `first_sequence` has a seal.
   Task<Result<bool>> is_log_sealed(uint64_t first_sequence);
   [[nodiscard]] LogGeneration make_closed_generation() const;

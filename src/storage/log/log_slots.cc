@@ -107,6 +107,17 @@ Task<Result<bool>> find_seal(ObjectStore& store, LogSlot slot, uint64_t last_seq
   co_return false;
 }
 
+Task<Result<bool>> find_log_object(ObjectStore& store, LogSlot slot, uint64_t end_sequence) {
+  std::vector<Future<Result<StoredObject>>> probes;
+  for (; slot.sequence < end_sequence; ++slot.sequence) probes.push_back(start_probe(store, slot, Priority::kControl));
+  for (Future<Result<StoredObject>>& probe : probes) {
+    const Result<SlotContent> content = classify_probe(co_await probe);
+    FSTORE_CO_RETURN_IF_ERROR(content);
+    if (*content != SlotContent::kEmpty) co_return true;
+  }
+  co_return false;
+}
+
 Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& root, LogSlot slot,
                                                const LogListing* previous) {
   LogListing listing(root.term, slot.sequence);

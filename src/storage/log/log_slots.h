@@ -23,6 +23,8 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
 
 // Follows the segments from `slot` up to `last_sequence`, and returns whether they end at a seal.
 Task<Result<bool>> find_seal(ObjectStore& store, LogSlot slot, uint64_t last_sequence);
+// Returns whether any slot from `slot` to before `end_sequence` has an object. The GETs run in parallel.
+Task<Result<bool>> find_log_object(ObjectStore& store, LogSlot slot, uint64_t end_sequence);
 
 // Decides where the log ends. A "not found" cannot: it may be false, or the effect of a lost object.
 //

@@ -164,6 +164,29 @@ TEST_F(QuorumLogTest, TakeoverRecoversWritesThatTheStoreLacks) {
   EXPECT_LT(write_rows(10), kStoreLatency / 4);
 }
 
+TEST_F(QuorumLogTest, SuccessorDoesNotRestoreASegmentOfWhichTheMembersHaveOnlyAPart) {
+  write_rows(5);
+  wait_for_checkpoint();
+  inject_fault(0, kPut, kRootKey, kFailRequest);
+  write_rows(2);
+  for (const size_t index : {0, 1, 2})
+    get_cluster().get_network().block_link(get_node(0).get_address(), get_log_node(index).address);
+  send_command(0, {"ROW.PUT", "t", make_key(row_count_++), "on no member"});
+  std::string key;
+  ASSERT_TRUE(run_until([&] {
+    key = list_keys(kFirstTermLog).back();
+    return get_bucket().get_object({key})->body->find("on no member") != std::string::npos;
+  }));
+  ASSERT_GT(decode_segment(get_bucket().get_object({key})->body)->records.size(), 1);
+  get_node(0).crash();
+  // The successor has then read the segment, and found it listed.
+  ASSERT_TRUE(run_until([&] { return list_keys(kFirstTermLog).back() > key; }));
+  get_bucket().delete_object(key);
+  wait_for_takeover(1);
+  EXPECT_FALSE(get_bucket().get_object({key}));
+  expect_all_rows(1);
+}
+
 class ShortFailoverTimeoutTest : public QuorumLogTest {
  protected:
   ShortFailoverTimeoutTest() {
