@@ -28,4 +28,20 @@ Two further stops would have followed. Reads that fail in an outage made a compa
 
 **Cost.** A successor still repeats the merge. Until the tolerated backlog is gone, a table can have more unmerged bytes, and a writer that merges limit gets 7/8 of their rate.
 
+## Measurements
+
+Four closed-loop clients updated scattered rows of 4 KB in 640 MB, on a primary with 512 MiB and log nodes. These are single runs, side by side on 5 CPUs of a machine with a load of 60. The rates are rows/s, by 8 s.
+
+| | One table: before; after | 16 tables: before; after |
+| --- | --- | --- |
+| Without a fault | 1,800 to 2,700; 2,200 to 2,600 | 9,100 to 13,500; 9,300 to 13,000 |
+| Its backlog, MiB | 57 to 99; 72 to 85 | 65 to 98; 71 to 100 |
+| Its checkpoints per second | 1.0; 0.9 to 1.1 | 1.1 to 1.5; 1.1 to 1.5 |
+| With an outage of 3 s, twice | 1,300, 1,600; 5,900, 6,200 | 2,900, 4,900; 9,600, 8,800 |
+| With a switchover, three times in a row | 120, 120, 100; 6,600, **120, 100** | 7,500, 3,400, 2,700; 16,400, 17,200, 17,900 |
+| Largest backlog, MiB; most runs | 128, 18; 665, 27 | 98, 14; 601, 28 |
+
+So a flood that meets five faults in 50 s, while no merge can finish, reaches the bound of the tolerated backlog. Its writes then waited for up to 8.4 s, though none failed.
+A fixed rate of 10 MB/s was sustained through an outage of 60 s and a switchover after it. Before, it fell to 1% after the outage.
+
 **Tests.** `BacklogTest` and `BacklogOutageTest` in `tests/cluster/checkpoint`, `ProgressIncludesTheInteriorPagesOfLongKeys`, and with `--long` `tests/faults/test_sustained_writes.py`.
