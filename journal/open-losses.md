@@ -32,6 +32,24 @@ The same state explains why a follower can show the deposed primary's write afte
 The late update has removed the root, the loss has removed the manifests, and the collector has removed the log. No object is left that is later than the old root, and a full store accepts no new one.
 [Two attempts](root-check-and-repair.md) narrowed this. The last option is to keep the newest segments on a full store too. They can be the only space left to free, so a rare triple fault would be traded for a store that never recovers.
 
+## Lost last segments whose only holder is silent
+
+The candidate sees a log that ends at a free slot, and a listed node that does not answer. That is exactly what it sees after an ordinary crash of that node's machine, when the store has lost nothing.
+Any rule that takes over in the second case within some time also does so in the first, if the node is silent for that long. So the only fix is to wait for every listed node without a limit, and then the loss
+of one follower's machine together with the primary's stops all writes and `LATEST` reads until an operator acts. [A second stored copy](lost-last-segments.md) of each segment would only move the bug to the loss of both.
+
+## The abort of an import that was committed before the history
+
+Take one import that was aborted, and another that was committed and whose tables were then dropped. Once the log of both has left the history, and the packs are collected, the stores are equal apart from positions.
+The command can therefore only succeed for both or fail for both. Failing would break the repetition of an abort, which without a history can follow the first by a second, and every cleanup of an expired import.
+A permanent record of each commit would tell them apart, but is a new stored format that grows with every import.
+
+## A repair undoes a purge
+
+The repair only goes back to such a checkpoint if all later ones are unreadable, and its packs are the only copy of the other rows, so it cannot refuse or delete them. Only a primary writes packs, and none runs during a repair.
+A fix is possible, and was not built: the next primary would read the marks in `purges`, and run the tool's plan itself. That plan loads the whole catalog and every pack's directory, which no node's memory bound covers.
+It would rewrite up to the whole database, unasked, right after the store has lost objects, and a node can neither delete old versions nor confirm other nodes' disks. The operator would still have to run the purge for that proof.
+
 ## Rows outlive their deadline while clocks disagree
 
 A primary with a fast wall clock gets the same readings as one whose store is behind by as much. Expiring by the later clock loses live rows in one case, and expiring by the earlier one keeps due rows in the other.
