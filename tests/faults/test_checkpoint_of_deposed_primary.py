@@ -40,7 +40,7 @@ def test_checkpoint_of_deposed_primary_loses_no_write(cluster, has_successor_che
     deposed.kill()
 
     def is_primary_or_has_exited():
-        with suppress(OSError):
+        with suppress(OSError, AssertionError):  # It can exit between the two checks.
             return not successor.is_running() or successor.has_info(role="primary", state="serving")
         return False
 

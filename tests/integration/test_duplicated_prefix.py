@@ -230,6 +230,7 @@ def test_disk_cache_is_not_warm_with_the_packs_of_a_store_that_was_rolled_back(c
     roll_back(cluster, primary, objects)
     write_value(b"new")
     follower.restart()
+    wait_until(lambda: b"keynew" in (tmp_path / "cache/fstore-cache.packs").read_bytes(), "the disk has the new pack")
     follower.wait_for_info(warm=1, cache_coverage_percent=100)
     assert follower.connect().read_latest("ROW.GET", "t", "key") == b"new"
     assert follower.get_info()["disk_cache_errors_total"] == 0
