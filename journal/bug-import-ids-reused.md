@@ -26,6 +26,6 @@ The time is the log's, which is the earlier of the primary's and the store's. A 
 
 **Cost.** The ids of tables that are created after such a lease take 7 bytes in a log record, instead of 4.
 
-**Limit.** Ids run ahead of the clock if leases begin faster than once a second, or after both clocks were ahead. A rollback before the clock has caught up can still repeat one.
+**Limit.** Ids run ahead of the clock if leases begin more often than every 2 s, or after both clocks were ahead. An independent tester (a model) showed why it is not 1 s: a table that is created between two leases takes the id between them. A rollback before the clock has caught up can still repeat one.
 
 **Tests.** In `tests/faults/test_reused_names.py`.
