@@ -176,9 +176,16 @@ def test_promoted_standby_does_not_issue_the_import_ids_of_its_source(cluster, s
     assert int(run_successfully(standby, "import", path, stage=True)) > max(lost_ids)
 
 
-def test_rolled_back_store_does_not_issue_an_import_id_again(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "earlier_import_count", [0, pytest.param(60, marks=pytest.mark.xfail(reason="the ids are ahead of the clock"))]
+)
+def test_rolled_back_store_does_not_issue_an_import_id_again(cluster, tmp_path, earlier_import_count):
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("products:", [5]))
     primary = cluster.start_primary()
+    if earlier_import_count > 0:
+        client = restart_primary(primary)
+        for _ in range(earlier_import_count):
+            client.call("IMPORT.BEGIN")
     assert primary.stop() == 0
     objects = read_objects(cluster)
     restart_primary(primary)
