@@ -146,6 +146,8 @@ for stage; do
       # The store alone needs about a core per scenario.
       pytest_worker_count=$(((job_count + 2) / 3)) \
         run_step "Fault tests on $stage" run_pytest release --store="$stage" tests/faults -m 'not page_store and not heavy'
+      pytest_worker_count=$(((job_count + 2) / 3)) run_step "Fault tests on $stage with log nodes" \
+        run_pytest release --store="$stage" --log-nodes tests/faults/test_{failover,process_faults}.py -m 'log_nodes and not page_store'
       ;;
     upgrade)
       build_preset release fstore

@@ -6,6 +6,7 @@ from harness.transfer import read_tables, run_command
 from harness.waiting import wait_until
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_checkpoints_continue_after_one_was_abandoned_while_a_manifest_is_lost(cluster):
     primary = cluster.start_primary(retention="1s", snapshot_timeout="500ms", create_history=0)

@@ -16,6 +16,7 @@ def stage_import(cluster):
     return run_successfully(cluster, "import", path, stage=True).strip()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize("faults", [pytest.param([], id="control"), pytest.param([STALL], id="stall")])
 def test_abort_repeats_a_stalled_deletion(cluster, faults):
@@ -26,6 +27,7 @@ def test_abort_repeats_a_stalled_deletion(cluster, faults):
     assert not cluster.store.list_objects(IMPORTED_PACK_PREFIX)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_deletions_of_a_large_import_do_not_expire_in_the_queue(cluster):
     import_id = stage_import(cluster)

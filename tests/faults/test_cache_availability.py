@@ -15,6 +15,7 @@ TABLE_COUNT = 60
 ROW_COUNT = 250
 
 
+@pytest.mark.log_nodes
 def test_outage_during_an_adoption_keeps_the_packs_of_the_installed_checkpoint(cluster):
     primary = cluster.start_primary()
     writer = primary.connect()
@@ -45,6 +46,7 @@ def test_outage_during_an_adoption_keeps_the_packs_of_the_installed_checkpoint(c
     wait_until(lambda: follower.get_info()["disk_cache_bytes"] < stored_bytes, "the released packs are removed")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_follower_of_a_cold_fleet_is_ready_only_once_it_serves_reads(cluster):
     load_tables(cluster.start_primary(), 2)

@@ -58,6 +58,7 @@ def fill_disk_cache(node: Node) -> None:
     wait_for_counter(node, "disk_cache_bytes", 7 * MIB // 2)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_empty_old_corrupt_and_deleted_directory(scenario):
     directory, old_copy = scenario.cluster.directory / "cache", scenario.cluster.directory / "old-cache"
@@ -89,6 +90,7 @@ def test_empty_old_corrupt_and_deleted_directory(scenario):
             wait_for_new_disk_hits(follower)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("deleted_name", ["", "fstore-cache.packs", "fstore-cache.directory"])
 def test_running_follower_recreates_deleted_files(cluster, deleted_name):
     primary = cluster.start_primary()
@@ -116,6 +118,7 @@ def test_running_follower_recreates_deleted_files(cluster, deleted_name):
     assert follower.has_info(disk_cache_bytes_written_total=0, disk_cache_coverage_percent=100)
 
 
+@pytest.mark.log_nodes
 def test_full_file_system(scenario):
     directory = scenario.cluster.directory / "cache"
     scenario.round_count = 1
@@ -131,6 +134,7 @@ def test_full_file_system(scenario):
         wait_for_new_disk_hits(follower)
 
 
+@pytest.mark.log_nodes
 def test_read_only_directory_is_used_once_it_is_writable(scenario):
     directory = scenario.cluster.directory / "cache"
     directory.mkdir(mode=0o500)
@@ -148,6 +152,7 @@ def test_read_only_directory_is_used_once_it_is_writable(scenario):
         wait_for_new_disk_hits(follower)
 
 
+@pytest.mark.log_nodes
 def test_directory_of_another_database_under_load(scenario, tmp_path):
     directory = scenario.cluster.directory / "cache"
     other_cluster = Cluster(scenario.cluster.binary, tmp_path / "other")
@@ -167,6 +172,7 @@ def test_directory_of_another_database_under_load(scenario, tmp_path):
     assert sum(path.stat().st_size for path in directory.glob("fstore-cache.*")) <= DISK_CACHE_BYTES
 
 
+@pytest.mark.log_nodes
 def test_killed_follower_reads_from_its_disk_and_a_second_follower_does_not_share_it(cluster):
     primary = cluster.start_primary()
     load_table(primary, "a")
@@ -183,6 +189,7 @@ def test_killed_follower_reads_from_its_disk_and_a_second_follower_does_not_shar
     wait_until(lambda: "locked by another process" in second_follower.read_log(), "the lock is reported")
 
 
+@pytest.mark.log_nodes
 def test_new_follower_copies_a_database_that_fits_to_its_disk(cluster, tmp_path):
     load_table(cluster.start_primary(), "a")
     follower = start_cached_follower(cluster, tmp_path / "cache")
@@ -191,6 +198,7 @@ def test_new_follower_copies_a_database_that_fits_to_its_disk(cluster, tmp_path)
     assert follower.get_info()["reads_store_miss_total"] == 0
 
 
+@pytest.mark.log_nodes
 def test_disk_covers_the_database_through_collection_and_an_import(scenario, tmp_path):
     scenario.round_count = 1
     for _ in scenario.run_rounds():
@@ -220,6 +228,7 @@ def test_disk_covers_the_database_through_collection_and_an_import(scenario, tmp
         assert follower.has_info(reads_store_miss_total=miss_count, disk_cache_errors_total=0)
 
 
+@pytest.mark.log_nodes
 def test_files_of_version_0_1_0_are_removed(cluster, tmp_path):
     load_table(cluster.start_primary(), "a")
     directory = tmp_path / "cache"

@@ -20,6 +20,7 @@ def start_filled_member(cluster, **options):
     return member
 
 
+@pytest.mark.log_nodes
 def test_nobody_waits_for_a_member_with_a_slow_link(cluster):
     primary = cluster.start_primary()
     load_tables(primary, TABLE_COUNT)
@@ -33,6 +34,7 @@ def test_nobody_waits_for_a_member_with_a_slow_link(cluster):
     healthy.wait_for_info(disk_cache_coverage_percent=100)
 
 
+@pytest.mark.log_nodes
 def test_members_that_are_unreachable_or_full_hold_no_only_copy(cluster):
     primary = cluster.start_primary(cache_copies=1)
     reader = start_filled_member(cluster)
@@ -47,6 +49,7 @@ def test_members_that_are_unreachable_or_full_hold_no_only_copy(cluster):
     assert count_store_misses(reader, TABLE_COUNT) == 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_zeroed_pack_file_is_not_copied(cluster):
     load_tables(cluster.start_primary(), TABLE_COUNT)
@@ -58,6 +61,7 @@ def test_zeroed_pack_file_is_not_copied(cluster):
     assert count_store_misses(follower, TABLE_COUNT) == 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_member_hands_over_its_only_copies_on_sigterm(cluster):
     primary = cluster.start_primary(cache_copies=1)
@@ -71,6 +75,7 @@ def test_member_hands_over_its_only_copies_on_sigterm(cluster):
     assert count_store_misses(remaining, TABLE_COUNT) == 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_follower_is_not_ready_without_the_packs_of_an_import_that_has_no_checkpoint(cluster):
     cluster.start_primary()
@@ -86,6 +91,7 @@ def test_follower_is_not_ready_without_the_packs_of_an_import_that_has_no_checkp
     assert follower.get_info()["fill_store_bytes_total"] > 4 * MIB
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_one_pack_that_the_store_refuses_does_not_keep_a_follower_unready(cluster):
     load_tables(cluster.start_primary(), TABLE_COUNT)
@@ -96,6 +102,7 @@ def test_one_pack_that_the_store_refuses_does_not_keep_a_follower_unready(cluste
     assert follower.get_info()["cache_coverage_percent"] < 100
 
 
+@pytest.mark.log_nodes
 def test_default_disk_cache_is_a_share_of_the_file_system(cluster):
     primary = cluster.start_primary(cache_dir=cluster.directory / "missing/cache")
     wait_until(lambda: primary.get_info()["disk_cache_capacity_bytes"] > 0, "the disk cache is open")

@@ -144,6 +144,7 @@ def test_batches_that_only_log_nodes_have(cluster):
     assert read_feed(late_reader, cursor, position) == expected
 
 
+@pytest.mark.log_nodes
 def test_isolated_node_ends_a_long_wait(cluster):
     primary = cluster.start_primary(create_history="24h")
     cursor = primary.connect().write("TABLE.CREATE", "orders")

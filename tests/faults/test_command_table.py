@@ -132,6 +132,7 @@ def contains_value(reply, value):
     return any(contains_value(element, value) for element in reply) if isinstance(reply, list) else reply == value
 
 
+@pytest.mark.log_nodes
 def test_every_command_has_a_row(cluster):
     names = {name.decode().upper() for name in cluster.start_primary().connect().call("COMMAND", "LIST")}
     assert {name for row in ROWS for name in row.name.split()} == names

@@ -28,6 +28,7 @@ def find_marked_keys(cluster, prefix):
     return [key for key in MarkerSearch(MARKER).search_store(cluster.store) if key.startswith(prefix)]
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("store_name", ["source", "standby"])
 @pytest.mark.parametrize(("status", "code"), [(400, "KMS.ThrottlingException"), (404, "NoSuchKey")])
 def test_copier_survives_a_transient_status(cluster, standby, store_name, status, code):
@@ -43,6 +44,7 @@ def test_copier_survives_a_transient_status(cluster, standby, store_name, status
     copier.wait_for_position(writer.write("ROW.PUT", "orders", 1, "paid"), "checkpoint_position")
 
 
+@pytest.mark.log_nodes
 def test_copier_exits_if_another_database_replaces_the_emptied_source(cluster, standby):
     primary, _, copier = start_copying(cluster, standby)
     assert primary.stop() == 0
@@ -83,6 +85,7 @@ def test_copier_replaces_a_damaged_object_of_the_standby(cluster, standby, kind)
     assert read_tables(standby.start_primary().connect()) == read_tables(writer)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("fault", ["restart", "late_put"])
 def test_copier_deletes_a_released_pack_above_all_live_ones(cluster, standby, fault):
     _, writer, copier = start_copying(cluster, standby, retention="1s")

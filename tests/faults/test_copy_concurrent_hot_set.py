@@ -3,6 +3,8 @@
 import time
 from threading import Event
 
+import pytest
+
 from harness.erasure import MarkerSearch
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
@@ -31,6 +33,7 @@ def is_marker_in_hot_set(cluster):
     return any(MARKER in cluster.store.get_object(key) for key in cluster.store.list_objects("hot-sets/"))
 
 
+@pytest.mark.log_nodes
 def test_copy_erases_a_hot_set_that_is_created_during_the_run(cluster):
     source_url, follower = purge_key_sampled_on_backup(cluster, cluster.store_port)
     gate = start_request_gate(cluster)
@@ -45,6 +48,7 @@ def test_copy_erases_a_hot_set_that_is_created_during_the_run(cluster):
     assert MarkerSearch(MARKER).search_store(cluster.store) == []
 
 
+@pytest.mark.log_nodes
 def test_hot_set_that_is_created_after_the_run_gets_no_keys(cluster):
     gate = start_request_gate(cluster)
     source_url, follower = purge_key_sampled_on_backup(cluster, gate.port)

@@ -22,6 +22,7 @@ def restart_as_follower(node):
     node.wait_until_serving()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_copy_succeeds_if_the_source_has_no_space_for_a_checkpoint(cluster):
     primary = cluster.start_primary(checkpoint_interval="1h")
@@ -30,6 +31,7 @@ def test_copy_succeeds_if_the_source_has_no_space_for_a_checkpoint(cluster):
     assert copy_and_read_tables(cluster, retry_timeout="5s") == TABLES
 
 
+@pytest.mark.log_nodes
 def test_copy_succeeds_while_the_former_primary_runs_as_a_follower(cluster):
     node = cluster.start_primary()
     write_tables(node.connect(), TABLES)
@@ -37,6 +39,7 @@ def test_copy_succeeds_while_the_former_primary_runs_as_a_follower(cluster):
     assert copy_and_read_tables(cluster, retry_timeout="5s") == TABLES
 
 
+@pytest.mark.log_nodes
 def test_keep_zero_succeeds_while_the_former_primary_runs_as_a_follower(cluster):
     node = cluster.start_primary()
     run_successfully(cluster, "history", keep="1h")
@@ -45,6 +48,7 @@ def test_keep_zero_succeeds_while_the_former_primary_runs_as_a_follower(cluster)
     run_successfully(cluster, "history", keep="0", retry_timeout="5s")
 
 
+@pytest.mark.log_nodes
 def test_started_copy_does_not_replace_the_backup_of_its_origin(cluster):
     client = cluster.start_primary(create_history="1h").connect()
     staging_url, backup_url = (f"{format_store_url(cluster.store_port)}-{name}" for name in ("staging", "backup"))
@@ -60,6 +64,7 @@ def test_started_copy_does_not_replace_the_backup_of_its_origin(cluster):
     assert read_tables(cluster.start_follower(store=backup_url).connect()) == {b"orders": {b"key": b"newer"}}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_unfinished_copy_of_a_backup_continues_after_a_primary_has_started_on_it(cluster):
     recovered_url, backup_url = (f"{format_store_url(cluster.store_port)}-{name}" for name in ("recovered", "backup"))

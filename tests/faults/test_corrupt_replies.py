@@ -17,6 +17,7 @@ from harness.transfer import (
 pytestmark = pytest.mark.page_store
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("report", [[], ["--verify"], ["--tables"], ["--checkpoints"], ["--diff", 0, 1]])
 def test_inspect_retries_a_manifest_that_gets_all_corrupt_replies(cluster, report):
     primary = cluster.start_primary()
@@ -28,6 +29,7 @@ def test_inspect_retries_a_manifest_that_gets_all_corrupt_replies(cluster, repor
     cluster.page_store.wait_for_injections(4)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("fault_duration_s", "options"), [(1, {}), (11, {"retry_timeout": "1m"})])
 def test_import_and_export_retry_a_corrupt_root(cluster, tmp_path, fault_duration_s, options):
     primary = cluster.start_primary()
@@ -68,12 +70,14 @@ def run_with_transient_corruption(cluster, key, command):
     return tool.wait_for_exit()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("command", "key"), [("copy", "packs/"), ("purge", "checkpoints/"), ("upgrade", "/root")])
 def test_copy_purge_and_upgrade_retry_corrupt_replies(cluster, command, key):
     start_primary_with_checkpoint(cluster)
     assert run_with_transient_corruption(cluster, key, command) == 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("key", ["root", "copy"])
 def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
     start_primary_with_checkpoint(cluster)
@@ -82,6 +86,7 @@ def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
     assert run_with_transient_corruption(cluster, f"{PREFIX}2/{key}", "copy") == 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("key", ["checkpoints/", "root"])
 def test_verification_names_no_object_that_is_corrupted_in_transit(cluster, key):
     start_primary_with_checkpoint(cluster)

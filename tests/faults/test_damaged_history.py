@@ -45,6 +45,7 @@ def test_position_after_a_lost_segment_stays_restorable(cluster):
     run_successfully(cluster, "export", position=position, retry_timeout="2s")
 
 
+@pytest.mark.log_nodes
 def test_position_after_a_damaged_page_stays_restorable(cluster):
     primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
     client = primary.connect()
@@ -61,6 +62,7 @@ def test_position_after_a_damaged_page_stays_restorable(cluster):
     run_successfully(cluster, "export", position=position, retry_timeout="2s")
 
 
+@pytest.mark.log_nodes
 def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
     client = cluster.start_primary(create_history="1h").connect()
     import_table(cluster, b"damaged")
@@ -71,6 +73,7 @@ def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
     run_successfully(cluster, "copy", to=url, position=position, retry_timeout="2s")
 
 
+@pytest.mark.log_nodes
 def test_copy_without_the_lost_pack_of_a_dropped_table_has_all_other_rows(cluster):
     primary = cluster.start_primary(create_history="1h")
     client, tables = primary.connect(), generate_tables("kept:", [3000, 1])
@@ -105,6 +108,7 @@ def test_copy_of_a_position_after_the_newest_checkpoint_needs_no_earlier_segment
     assert read_tables(cluster.start_primary(store=url).connect()) == {b"orders": {b"key": b"checkpointed"}}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_copy_replaces_an_undeliverable_claim(cluster):
     cluster.start_primary()
@@ -114,6 +118,7 @@ def test_copy_replaces_an_undeliverable_claim(cluster):
     run_successfully(cluster, "copy", to=url, retry_timeout="2s")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_purge_succeeds_with_an_undeliverable_list_of_members(cluster):
     cluster.start_primary(**SHORT_RETENTION)

@@ -29,6 +29,7 @@ def assert_database_is_intact(cluster, expected_tables):
     assert read_tables(cluster.start_follower(**SHORT_RETENTION).connect()) == expected_tables
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("damage", ["corrupt", "missing"])
 def test_purge_and_copy_work_after_a_table_with_a_damaged_interior_page_is_dropped(cluster, damage):
     primary = cluster.start_primary(**SHORT_RETENTION)
@@ -52,6 +53,7 @@ def test_purge_and_copy_work_after_a_table_with_a_damaged_interior_page_is_dropp
     assert_database_is_intact(cluster, tables)
 
 
+@pytest.mark.log_nodes
 def test_purge_rewrites_a_pack_with_a_damaged_garbage_page(cluster):
     generator = random.Random(1)
     old_value, secret, kept_value = (generator.randbytes(size) for size in (32, 32, 2000))
@@ -71,6 +73,7 @@ def test_purge_rewrites_a_pack_with_a_damaged_garbage_page(cluster):
     assert_database_is_intact(cluster, {b"updated": {b"key": b"new"}, b"kept": {b"key": kept_value}})
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("scope", [["--dropped-only"], ["--prefix", "kept"], []])
 @pytest.mark.parametrize("damage", ["corrupt", "truncated"])
 def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster, damage, scope):
@@ -95,6 +98,7 @@ def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster, damage, scope):
     assert_database_is_intact(cluster, tables)
 
 
+@pytest.mark.log_nodes
 def test_dropped_damaged_table_is_released_while_another_table_is_damaged(cluster):
     primary = cluster.start_primary(**SHORT_RETENTION)
     primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("dropped:", [200])))

@@ -29,6 +29,7 @@ def test_only_node_serves_reads_while_the_store_refuses_its_takeover(cluster, ke
     wait_until(lambda: isinstance(client.call("ROW.PUT", "t", "key", "accepted"), int), "a write commits")
 
 
+@pytest.mark.log_nodes
 def test_waiting_candidate_does_not_depose_a_recovered_primary(cluster):
     primary = cluster.start_primary(use_proxies=True)
     candidate = cluster.start_follower(use_proxies=True, promotable=True)
@@ -44,6 +45,7 @@ def test_waiting_candidate_does_not_depose_a_recovered_primary(cluster):
     assert primary.has_info(role="primary", term=1)
 
 
+@pytest.mark.log_nodes
 def test_follower_stays_fresh_if_the_primary_loses_the_store_after_an_outage(cluster):
     primary = cluster.start_primary(use_proxies=True)
     follower = cluster.start_follower(use_proxies=True)

@@ -91,6 +91,7 @@ def test_late_deletion_has_no_effect_after_a_rollback_of_minio(binary, tmp_path)
         assert_late_deletion_has_no_effect(cluster, *start_primary_behind_gate(cluster))
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("node_offset_s", "date_offset_s"), [(-600, 0), (0, -600), (-30, -30), (600, 600)])
 def test_wrong_clock_does_not_stop_garbage_collection(cluster, tmp_path, node_offset_s, date_offset_s):
     preload_clock_library(cluster, tmp_path)(node_offset_s)
@@ -99,6 +100,7 @@ def test_wrong_clock_does_not_stop_garbage_collection(cluster, tmp_path, node_of
     assert "refused a presigned DELETE" not in primary.read_log()
 
 
+@pytest.mark.log_nodes
 def test_garbage_is_collected_on_a_store_that_denies_presigned_requests(cluster):
     _, primary = start_primary_behind_gate(cluster, HeaderSignatureOnlyHandler)
     assert_garbage_is_collected(cluster, primary)

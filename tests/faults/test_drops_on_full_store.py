@@ -8,6 +8,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.page_store
 
 
+@pytest.mark.log_nodes
 def test_drops_do_not_keep_other_writes_refused(cluster):
     primary = cluster.start_primary(retention="1h")
     client = primary.connect()

@@ -54,6 +54,7 @@ def test_repair_starts_a_duplicate_with_later_manifests_that_was_copied_back(clu
     assert cluster.start_primary().connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"0", b"1", b"key"]
 
 
+@pytest.mark.log_nodes
 def test_backup_of_the_root_whose_packs_were_not_copied_is_not_restored(cluster):
     primary = start_original(cluster)
     root, pack_keys = cluster.store.get_object("root"), cluster.store.list_objects("packs/").keys()

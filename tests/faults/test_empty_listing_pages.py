@@ -25,10 +25,12 @@ def store_url(cluster):
     return url
 
 
+@pytest.mark.log_nodes
 def test_database_is_taken_over(cluster, store_url):
     assert read_tables(cluster.start_primary(store=store_url).connect()) == TABLES
 
 
+@pytest.mark.log_nodes
 def test_no_database_is_created_among_the_objects_of_one_without_a_root(cluster, store_url):
     cluster.store.delete_object("root")
     objects = cluster.store.list_objects("")
@@ -38,6 +40,7 @@ def test_no_database_is_created_among_the_objects_of_one_without_a_root(cluster,
     assert cluster.store.list_objects("") == objects
 
 
+@pytest.mark.log_nodes
 def test_inspect_tells_a_lost_root_from_an_empty_prefix(cluster, store_url):
     cluster.store.delete_object("root")
     result = run_command(cluster, "inspect", store=store_url)

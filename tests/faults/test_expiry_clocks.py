@@ -39,6 +39,7 @@ def get_clock_skew_s(client):
     return int(client.get_info()["expiry_clock_skew_ms"]) / 1000
 
 
+@pytest.mark.log_nodes
 def test_row_outlives_the_correction_of_a_clock_that_was_behind(cluster):
     gate, primary = start_primary(cluster, -CLOCK_ERROR_S)
     client = primary.connect()
@@ -51,6 +52,7 @@ def test_row_outlives_the_correction_of_a_clock_that_was_behind(cluster):
     assert client.call("GET", "cart") == b"tea"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("has_log_time", [False, True])
 def test_row_outlives_a_restart_after_the_clock_was_behind(cluster, has_log_time):
     gate, primary = start_primary(cluster, 0)
@@ -65,6 +67,7 @@ def test_row_outlives_a_restart_after_the_clock_was_behind(cluster, has_log_time
     assert client.call("GET", "cart") == b"tea"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_wrong_at_start", [False, True])
 def test_clock_that_is_ahead_at_the_first_deadline_does_not_set_the_log_time(cluster, is_wrong_at_start):
     gate, primary = start_primary(cluster, CLOCK_ERROR_S if is_wrong_at_start else 0)

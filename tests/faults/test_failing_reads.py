@@ -32,6 +32,7 @@ def test_primary_that_cannot_read_a_directory_is_replaced_while_a_client_writes(
     follower.wait_for_checkpoint(follower.connect().write("ROW.PUT", "t", "key", "value"))
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("directory", ["log", "checkpoints"])
 def test_directory_that_no_node_can_read_causes_no_takeover(cluster, directory):
     primary = cluster.start_primary(write_timeout="2s")
@@ -66,6 +67,7 @@ class TricklingWriter:
         return len(data)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("path_part", "interval_s"), [("/checkpoints/0000000001/", 3), ("start-after=", 1)])
 def test_restart_does_not_wait_for_one_slow_download(cluster, path_part, interval_s):
     cluster.start_store()
@@ -89,6 +91,7 @@ def test_restart_does_not_wait_for_one_slow_download(cluster, path_part, interva
     assert slow_requests
 
 
+@pytest.mark.log_nodes
 def test_idle_primary_replaces_a_damaged_manifest(cluster):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -109,6 +112,7 @@ def test_history_is_summarized_although_its_oldest_segment_is_undeliverable(clus
     assert actual["checkpoints"] == expected["checkpoints"]
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_two_outages_of_the_whole_store_cause_no_takeover(cluster):
     """The primary reads no pack between them, so it reports one long failure."""
@@ -130,6 +134,7 @@ def test_two_outages_of_the_whole_store_cause_no_takeover(cluster):
         assert primary.has_info(role="primary", term=term)
 
 
+@pytest.mark.log_nodes
 def test_no_listing_starts_before_its_prefix(cluster):
     """SeaweedFS then ignores the prefix, so that a takeover lists every pack."""
     cluster.start_store()

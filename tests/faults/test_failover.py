@@ -7,6 +7,7 @@ from harness.scenario import MARKER_TABLE, call_until_answered
 from harness.waiting import wait_until
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_promote_deposes_a_healthy_primary(scenario):
     for primary in scenario.run_rounds():
@@ -21,6 +22,7 @@ def test_promote_deposes_a_healthy_primary(scenario):
             )
 
 
+@pytest.mark.log_nodes
 def test_promote_is_refused_without_the_promotable_option(cluster):
     primary = cluster.start_primary()
     assert "--promotable" in cluster.start_follower().connect().expect_error("ERR", "PROMOTE").text
@@ -39,6 +41,7 @@ def test_two_candidates_promoted_at_once(scenario):
             scenario.write_marker()
 
 
+@pytest.mark.log_nodes
 def test_two_candidates_after_the_primary_is_killed(scenario):
     for primary in scenario.run_rounds(promotable_count=2):
         primary.kill()

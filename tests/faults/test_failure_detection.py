@@ -45,6 +45,7 @@ def test_isolated_primary_is_replaced_while_rows_expire(cluster, uses_log_nodes)
     assert candidate.connect().call("SET", "cart:1", "kettle") == "OK"
 
 
+@pytest.mark.log_nodes
 def test_follower_whose_connections_are_reset_does_not_take_over(cluster):
     primary = cluster.start_primary(use_proxies=True)
     connections = start_follower_with_resettable_stream(cluster, primary)
@@ -107,6 +108,7 @@ def test_follower_whose_logins_are_delayed_does_not_take_over(cluster):
         time.sleep(0.1)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_partition_does_not_pause_the_expiry_of_a_primary_that_clients_write_to(cluster):
     primary = cluster.start_primary(use_proxies=True)

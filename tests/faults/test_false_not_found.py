@@ -18,6 +18,7 @@ def write_input(cluster):
     return write_shuffled_file(cluster.directory / "rows.jsonl", TABLES)
 
 
+@pytest.mark.log_nodes
 def test_follower_takes_over_after_its_store_check_has_missed_objects(cluster):
     primary = cluster.start_primary()
     cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": "checkpoints/0000000000/"})
@@ -38,6 +39,7 @@ def test_follower_starts_after_false_replies_for_the_root(cluster, fault):
     cluster.page_store.wait_for_injections(fault["count"])
 
 
+@pytest.mark.log_nodes
 def test_running_primary_outlasts_false_replies_for_the_root(cluster):
     primary = cluster.start_primary()
     cluster.page_store.set_faults(FALSE_NOT_FOUND | {"key_contains": "/root"})
@@ -49,6 +51,7 @@ def test_running_primary_outlasts_false_replies_for_the_root(cluster):
     call_until_answered(primary, "TABLE.CREATE", "second")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("count", [1, 2])
 def test_import_commits_after_its_marker_was_not_found(cluster, count):
     primary = cluster.start_primary()
@@ -58,6 +61,7 @@ def test_import_commits_after_its_marker_was_not_found(cluster, count):
     assert read_tables(primary.connect()) == TABLES
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("key_part", ["packs/", "/root"])
 def test_export_is_complete_after_an_object_was_not_found(cluster, key_part):
     primary = cluster.start_primary()
@@ -69,6 +73,7 @@ def test_export_is_complete_after_an_object_was_not_found(cluster, key_part):
     assert cluster.page_store.get_injection_count() == 3
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("key_part", ["/packs/", "/checkpoints/", "/log/", "/root"])
 def test_intact_database_is_verified_and_has_a_history(cluster, key_part):
     primary = cluster.start_primary(create_history="1h")

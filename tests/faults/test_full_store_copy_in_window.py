@@ -50,6 +50,7 @@ def test_recent_state_can_be_copied_without_a_primary(cluster, full_duration_s):
     assert not errors, "\n".join(errors)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("window", [pytest.param(None, id="control"), "1h"])
 def test_recent_time_can_be_exported_after_the_window_is_extended(cluster, window):
     primary, _, recent_time = fill_store(cluster, 2 * WINDOW_S)

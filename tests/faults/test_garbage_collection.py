@@ -7,6 +7,7 @@ from harness.values import generate_value
 from harness.waiting import wait_until
 
 
+@pytest.mark.log_nodes
 @pytest.mark.history(window="2s")
 def test_object_count_and_descriptors_level_off(scenario):
     window_s = 30 if scenario.is_long else 6
@@ -25,6 +26,7 @@ def test_object_count_and_descriptors_level_off(scenario):
             assert late < 1.6 * early, window_means
 
 
+@pytest.mark.log_nodes
 def test_stored_bytes_return_to_twice_the_live_data(cluster):
     primary = cluster.start_primary(retention="1s", snapshot_timeout="500ms", checkpoint_interval="50ms")
     client = primary.connect()

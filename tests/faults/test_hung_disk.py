@@ -62,6 +62,7 @@ def read_rows_on_every_thread(follower: Node, generator: random.Random) -> None:
         assert client.receive()[2] == [make_value(index) for index in indexes]
 
 
+@pytest.mark.log_nodes
 def test_hung_disk_blocks_no_thread(disk, cluster):
     primary = cluster.start_primary()
     load_rows(primary)
@@ -77,6 +78,7 @@ def test_hung_disk_blocks_no_thread(disk, cluster):
     assert follower.get_info()["disk_cache_hits_total"] > hit_count
 
 
+@pytest.mark.log_nodes
 def test_peer_replaces_a_hung_disk(disk, cluster):
     load_rows(cluster.start_primary())
     peer = start_filled_follower(cluster, cluster.directory / "cache")
@@ -90,6 +92,7 @@ def test_peer_replaces_a_hung_disk(disk, cluster):
     assert [node.get_info()["reads_store_miss_total"] for node in [follower, peer]] == [0, 0]
 
 
+@pytest.mark.log_nodes
 def test_hung_disk_whose_queue_another_program_fills_blocks_no_thread(disk, cluster):
     request_count, stride_bytes = 300, 64 << 10
     path = disk.directory / "other-program"

@@ -22,6 +22,7 @@ def test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary(cl
     assert primary.has_info(role="primary", term=1)
 
 
+@pytest.mark.log_nodes
 def test_isolated_primary_does_not_take_the_role_back_from_the_only_other_node(cluster):
     isolated = cluster.start_primary(use_proxies=True, failover_timeout="500ms")
     successor = cluster.start_follower(use_proxies=True, promotable=True, failover_timeout="500ms")
@@ -32,6 +33,7 @@ def test_isolated_primary_does_not_take_the_role_back_from_the_only_other_node(c
     assert isolated.has_info(role="follower")
 
 
+@pytest.mark.log_nodes
 def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
     primary = cluster.start_primary(use_proxies=True)
     follower = cluster.start_follower(promotable=True)
@@ -46,6 +48,7 @@ def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
     wait_until(write_and_check_role, "the follower takes over")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("status", [None, 400])
 def test_primary_that_cannot_read_packs_is_replaced(cluster, status):
     first = cluster.start_primary()
@@ -62,6 +65,7 @@ def test_primary_that_cannot_read_packs_is_replaced(cluster, status):
         time.sleep(0.1)
 
 
+@pytest.mark.log_nodes
 def test_replaced_primary_without_the_store_does_not_report_master(cluster):
     replaced = cluster.start_primary(use_proxies=True)
     successor = cluster.start_follower(promotable=True)
@@ -73,6 +77,7 @@ def test_replaced_primary_without_the_store_does_not_report_master(cluster):
     assert client.call("ROLE")[0] != b"master"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("path_prefix", ["/", f"/{BUCKET}/{PREFIX}/root"])
 def test_restarted_primary_without_write_access_follows_a_successor(cluster, path_prefix):
     primary = cluster.start_primary(use_proxies=True)

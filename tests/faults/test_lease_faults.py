@@ -31,6 +31,7 @@ def list_open_markers(cluster):
     return [key for key in cluster.store.list_objects("history/") if key.endswith(".open")]
 
 
+@pytest.mark.log_nodes
 def test_late_put_does_not_restore_the_open_marker_of_a_staged_import(cluster):
     primary = cluster.start_primary()
     cluster.page_store.set_faults({"fault": "late_put", "key_contains": ".open", "count": 1, "delay_ms": 5000})
@@ -46,6 +47,7 @@ def test_late_put_does_not_restore_the_open_marker_of_a_staged_import(cluster):
     assert read_tables(primary.connect()) == {}
 
 
+@pytest.mark.log_nodes
 def test_slow_clock_does_not_end_a_lease_on_a_full_store(cluster, tmp_path):
     cluster.start_store()
     set_clock_offset = preload_clock_library(cluster, tmp_path)

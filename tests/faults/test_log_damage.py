@@ -418,6 +418,7 @@ def test_primary_acknowledges_no_write_into_a_replaced_database(cluster):
     old_primary.connect().expect_error("INDETERMINATE", "ROW.PUT", "t", "late", "value")
 
 
+@pytest.mark.log_nodes
 def test_primary_restores_a_root_that_a_late_update_of_an_earlier_term_replaced(cluster):
     primary = cluster.start_primary()
     write_rows(primary, 1)
@@ -434,6 +435,7 @@ def test_primary_restores_a_root_that_a_late_update_of_an_earlier_term_replaced(
     assert count_rows(cluster.start_follower()) == 3
 
 
+@pytest.mark.log_nodes
 def test_primary_restores_a_root_that_its_own_late_update_replaced(cluster):
     primary = cluster.start_primary(use_proxies=True, checkpoint_interval="50ms")
     follower = cluster.start_follower()
@@ -453,6 +455,7 @@ def test_primary_restores_a_root_that_its_own_late_update_replaced(cluster):
     assert count_rows(cluster.start_follower()) == 4
 
 
+@pytest.mark.log_nodes
 def test_deposed_primary_does_not_restore_its_root(cluster):
     cluster.start_primary().kill()
     old_root = cluster.store.get_object("root")
@@ -551,6 +554,7 @@ def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster, has_backup
     assert count_rows(primary) == 2
 
 
+@pytest.mark.log_nodes
 def test_follower_does_not_take_over_while_a_manifest_is_lost(cluster):
     primary = cluster.start_primary()
     follower = cluster.start_follower(promotable=True)

@@ -12,6 +12,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.page_store
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_pack_lost", [False, True], ids=["control", "lost"])
 def test_follower_takes_over_after_the_drop_of_a_damaged_table(cluster, is_pack_lost):
     primary = cluster.start_primary()
@@ -55,6 +56,7 @@ def kill_primary_after_manifest(cluster, has_page_list=True, **options):
     return tables, pack_keys
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("has_page_list", [True, False])
 def test_repair_publishes_the_checkpoint_that_replaces_a_lost_pack(cluster, has_page_list):
     tables, pack_keys = kill_primary_after_manifest(cluster, has_page_list)
@@ -80,6 +82,7 @@ def test_repair_needs_consent_if_each_checkpoint_lacks_another_pack(cluster):
     client.expect_error("UNAVAILABLE", "ROW.SCAN", "t0")
 
 
+@pytest.mark.log_nodes
 def test_repair_after_a_second_primary_died_before_its_first_manifest(cluster):
     tables, pack_keys = kill_primary_after_manifest(cluster)
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/packs/"})
@@ -92,6 +95,7 @@ def test_repair_after_a_second_primary_died_before_its_first_manifest(cluster):
     assert read_tables(cluster.start_primary().connect()) == tables
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("object_type", ["manifest", "pack"])
 def test_undeliverable_object_of_an_unpublished_checkpoint_does_not_block_a_takeover(cluster, object_type):
     tables, pack_keys = kill_primary_after_manifest(cluster)

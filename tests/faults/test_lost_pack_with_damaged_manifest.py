@@ -8,6 +8,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.page_store
 
 
+@pytest.mark.log_nodes
 def test_node_starts_after_two_unpublished_checkpoints(cluster):
     def list_manifests():
         return {key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest")}

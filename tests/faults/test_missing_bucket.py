@@ -35,6 +35,7 @@ def test_starting_node_exits_and_writes_nothing(cluster, command):
     assert cluster.store.list_objects() == {}
 
 
+@pytest.mark.log_nodes
 def test_purge_repeats_a_deletion_after_a_missing_bucket(cluster):
     cluster.start_primary(**SHORT_RETENTION).connect().write("TABLE.CREATE", "t")
     cluster.store.put_object("hot-set", b"a purged key")

@@ -157,6 +157,7 @@ def test_snapshot_sees_the_deadlines_of_checkpointed_and_imported_rows(cluster, 
         assert client.read("ROW.GET", "redis:0", "token").result is None
 
 
+@pytest.mark.log_nodes
 def test_time_to_live_counts_down_without_writes_except_in_a_snapshot(cluster):
     duration_ms = 3_600_000
     primary, follower = cluster.start_primary(), cluster.start_follower()

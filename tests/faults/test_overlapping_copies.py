@@ -30,6 +30,7 @@ def read_copy(cluster, url):
     return tables
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("method", "path_part"), [("GET", "/root"), ("PUT", "/copy"), ("PUT", "/root")])
 def test_overtaken_run_does_not_roll_the_backup_back(cluster, method, path_part):
     client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
@@ -46,6 +47,7 @@ def test_overtaken_run_does_not_roll_the_backup_back(cluster, method, path_part)
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_late_deletions_of_a_run_that_went_back_spare_the_next_backup(cluster):
     client, gate = cluster.start_primary(create_history="1h").connect(), start_request_gate(cluster)
     url = format_backup_url(cluster.store_port)
@@ -82,6 +84,7 @@ def test_source_that_lost_the_end_of_its_log_does_not_roll_the_backup_back(clust
     assert read_copy(cluster, url) == OLD_TABLES
 
 
+@pytest.mark.log_nodes
 def test_run_spares_the_database_that_was_created_during_its_claim(cluster):
     client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
     url = format_backup_url(cluster.store_port)
@@ -96,6 +99,7 @@ def test_run_spares_the_database_that_was_created_during_its_claim(cluster):
     assert read_copy(cluster, url) == NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_copy_of_a_backup_is_repeated_incrementally(cluster):
     client = cluster.start_primary().connect()
     url = format_backup_url(cluster.store_port)
@@ -107,6 +111,7 @@ def test_copy_of_a_backup_is_repeated_incrementally(cluster):
     assert read_copy(cluster, url + "-offsite") == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_run_spares_a_started_copy_whose_root_is_lost(cluster):
     write_tables(cluster.start_primary().connect(), OLD_TABLES)
     url = format_backup_url(cluster.store_port)
@@ -121,6 +126,7 @@ def test_run_spares_a_started_copy_whose_root_is_lost(cluster):
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_run_replaces_a_damaged_claim(cluster):
     write_tables(cluster.start_primary().connect(), OLD_TABLES)
     url = format_backup_url(cluster.store_port)
@@ -129,6 +135,7 @@ def test_run_replaces_a_damaged_claim(cluster):
     assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("prefix", ["packs/", "checkpoints/", "copy"])
 def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, prefix):
     write_tables(cluster.start_primary().connect(), OLD_TABLES)
@@ -139,6 +146,7 @@ def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, prefix):
     assert read_copy(cluster, format_backup_url(gate.port)) == OLD_TABLES
 
 
+@pytest.mark.log_nodes
 def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster):
     client = cluster.start_primary().connect()
     url, gates = format_backup_url(cluster.store_port), [start_request_gate(cluster) for _ in range(2)]
@@ -164,6 +172,7 @@ def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_run_succeeds_after_an_unfinished_first_run_has_filled_the_destination(cluster):
     client, gate = cluster.start_primary(create_history="1h").connect(), start_request_gate(cluster)
     interrupt_run(cluster, write_tables(client, OLD_TABLES), "PUT", "/root")
@@ -180,6 +189,7 @@ def test_run_succeeds_after_an_unfinished_first_run_has_filled_the_destination(c
     assert read_copy(cluster, format_backup_url(cluster.store_port)) == NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_late_root_of_an_unfinished_first_run_is_refused_once_its_packs_are_deleted(cluster):
     client = cluster.start_primary().connect()
     url, gates = format_backup_url(cluster.store_port), [start_request_gate(cluster) for _ in range(2)]
@@ -201,6 +211,7 @@ def test_late_root_of_an_unfinished_first_run_is_refused_once_its_packs_are_dele
     assert read_copy(cluster, url) == NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_late_checkpoint_of_a_run_whose_claim_is_lost_spares_the_next_backup(cluster):
     client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
     url = format_backup_url(cluster.store_port)
@@ -217,6 +228,7 @@ def test_late_checkpoint_of_a_run_whose_claim_is_lost_spares_the_next_backup(clu
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.log_nodes
 def test_history_command_on_a_full_backup_spares_the_objects_of_a_running_copy(cluster):
     client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
     url = format_backup_url(cluster.store_port)
@@ -254,6 +266,7 @@ def check_purge_after_interrupted_run(cluster, position, method, path_part):
     assert read_copy(cluster, url) == OLD_TABLES
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
 def test_purge_deletes_the_objects_of_an_interrupted_run(cluster, method, path_part):
     client = cluster.start_primary(create_history="1h").connect()
@@ -262,6 +275,7 @@ def test_purge_deletes_the_objects_of_an_interrupted_run(cluster, method, path_p
     check_purge_after_interrupted_run(cluster, position, method, path_part)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
 def test_purge_deletes_the_objects_of_an_interrupted_run_to_a_released_backup(cluster, method, path_part):
     upload_fixture(cluster, "backup-0.3.0")
@@ -269,6 +283,7 @@ def test_purge_deletes_the_objects_of_an_interrupted_run_to_a_released_backup(cl
     check_purge_after_interrupted_run(cluster, position, method, path_part)
 
 
+@pytest.mark.log_nodes
 def test_released_backup_is_updated_incrementally(cluster):
     upload_fixture(cluster, "backup-0.3.0")
     cluster.start_primary()
@@ -298,6 +313,7 @@ def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
     wait_until(lambda: remnant_keys.isdisjoint(cluster.store.list_objects("backup/packs/")), "the packs are deleted", 5)
 
 
+@pytest.mark.log_nodes
 def test_primary_of_a_copy_spares_the_objects_of_a_later_database(cluster):
     source = cluster.start_primary()
     source.wait_for_checkpoint(write_tables(source.connect(), OLD_TABLES))

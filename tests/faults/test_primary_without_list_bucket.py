@@ -21,6 +21,7 @@ class ListBucketPolicyHandler(GateRequestHandler):
         super().send_response_only(code, message)
 
 
+@pytest.mark.log_nodes
 def test_primary_without_list_bucket_is_replaced(cluster):
     cluster.start_store()
     gate = start_request_gate(cluster)

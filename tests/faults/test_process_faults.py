@@ -7,6 +7,7 @@ from harness.scenario import MARKER_TABLE, call_until_answered
 from harness.waiting import wait_until
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_followers_killed(scenario):
     for primary in scenario.run_rounds():
@@ -16,6 +17,7 @@ def test_followers_killed(scenario):
             assert call_until_answered(follower, "TABLE.LIST", "AFTER", 0)[0] >= reported_position
 
 
+@pytest.mark.log_nodes
 def test_follower_killed_during_recovery(scenario):
     for primary in scenario.run_rounds():
         follower = scenario.get_other_nodes(primary)[0]
@@ -24,6 +26,7 @@ def test_follower_killed_during_recovery(scenario):
             wait_until(follower.get_info, "the follower listens")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_primary_killed_and_replaced(scenario):
     for primary in scenario.run_rounds():
@@ -108,6 +111,7 @@ def test_rolling_restart(scenario):
             node.wait_until_serving()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 @pytest.mark.history(window="2s")
 def test_follower_paused_past_the_retention_time(scenario):
@@ -125,6 +129,7 @@ def test_follower_paused_past_the_retention_time(scenario):
         assert get_error_code(reply) in ("STALE", "LOADING") or reply[2] == key.encode()
 
 
+@pytest.mark.log_nodes
 def test_candidate_paused_past_the_failover_timeout_does_not_take_over(scenario):
     for primary in scenario.run_rounds():
         candidate = scenario.get_other_nodes(primary)[0]
@@ -135,6 +140,7 @@ def test_candidate_paused_past_the_failover_timeout_does_not_take_over(scenario)
         assert scenario.find_primary() is primary
 
 
+@pytest.mark.log_nodes
 def test_primary_paused_without_a_candidate(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         primary.pause()
@@ -144,6 +150,7 @@ def test_primary_paused_without_a_candidate(scenario):
         primary.resume()
 
 
+@pytest.mark.log_nodes
 def test_client_that_stops_reading(scenario):
     value = bytes(1 << 20)
     request_count = 1000

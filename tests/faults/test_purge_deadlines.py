@@ -55,6 +55,7 @@ def fill_store(cluster):
     cluster.page_store.set_faults(FULL_STORE)
 
 
+@pytest.mark.log_nodes
 def test_clock_that_was_ahead_during_the_purge_does_not_postpone_the_erasure(cluster, tmp_path):
     set_clock_offset = preload_clock_library(cluster, tmp_path)
     primary = cluster.start_primary(create_history="8s", **SHORT_RETENTION)
@@ -73,6 +74,7 @@ def test_clock_that_was_ahead_during_the_purge_does_not_postpone_the_erasure(clu
     wait_until(lambda: is_row_erased(cluster), "the row is erased")
 
 
+@pytest.mark.log_nodes
 def test_versions_only_is_incomplete_after_a_false_not_found(cluster):
     start_primary_and_purge(cluster, "1h")
     cluster.page_store.set_faults(FALSE_NOT_FOUND | {"count": 1})
@@ -104,6 +106,7 @@ def test_repair_does_not_undo_a_purge(cluster):
     wait_until(lambda: is_row_erased(cluster), "the row is erased", 8)
 
 
+@pytest.mark.log_nodes
 def test_purge_that_a_repair_has_undone_must_be_repeated(cluster):
     purge_and_repair(cluster)
     for options in [{"versions_only": True}, {"prefix": "globex:"}]:
@@ -114,6 +117,7 @@ def test_purge_that_a_repair_has_undone_must_be_repeated(cluster):
     run_successfully(cluster, "purge", versions_only=True)
 
 
+@pytest.mark.log_nodes
 def test_versions_only_ignores_the_packs_of_a_later_history(cluster):
     primary, _ = start_primary_and_purge(cluster, "1h")
     run_successfully(cluster, "history", keep="1s")
@@ -124,6 +128,7 @@ def test_versions_only_ignores_the_packs_of_a_later_history(cluster):
     assert "no longer holds" in run_successfully(cluster, "purge", versions_only=True, timeout="10s")
 
 
+@pytest.mark.log_nodes
 def test_longer_window_reports_the_postponed_deadline(cluster):
     _, deadline = start_primary_and_purge(cluster, "1d")
     result = run_command(cluster, "history", keep="25d")
@@ -134,6 +139,7 @@ def test_longer_window_reports_the_postponed_deadline(cluster):
     assert abs(parse_deadline(run_successfully(cluster, "purge", versions_only=True)) - expected_deadline) < 600
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("inject_fault", [damage_deadlines, fill_store])
 def test_downtime_does_not_postpone_the_erasure(cluster, tmp_path, inject_fault):
     preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE)
@@ -147,6 +153,7 @@ def test_downtime_does_not_postpone_the_erasure(cluster, tmp_path, inject_fault)
     wait_until(lambda: is_row_erased(cluster), "the row is erased", WINDOW_S - 5)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("inject_fault", [damage_deadlines, fill_store])
 def test_wrong_node_clock_does_not_advance_the_deadline(cluster, tmp_path, inject_fault):
     set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE)

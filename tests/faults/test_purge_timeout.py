@@ -7,6 +7,7 @@ import pytest
 from harness.transfer import run_command
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize("has_pending_write", [False, True])
 def test_purge_on_a_full_store_fails_after_its_timeout(cluster, has_pending_write):
@@ -25,6 +26,7 @@ def test_purge_on_a_full_store_fails_after_its_timeout(cluster, has_pending_writ
     assert "InsufficientStorage" in result.stderr
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize(
     ("method", "key"), [("GET", "root"), ("GET", "checkpoints/"), ("LIST", "log/"), ("PUT", "challenges/")]

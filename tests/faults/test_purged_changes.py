@@ -27,6 +27,7 @@ def read_changes(cluster, cursor, prefix="acme:"):
     return cluster.nodes[0].connect().call("LOG.READ", cursor, "PREFIX", prefix, "WAIT", 30_000)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize(("count", "expected_code"), [(1, "EXPIRED"), (1000, "UNAVAILABLE")])
 def test_false_not_found(cluster, cursor, count, expected_code):
@@ -34,6 +35,7 @@ def test_false_not_found(cluster, cursor, count, expected_code):
     assert get_error_code(read_changes(cluster, cursor)) == expected_code
 
 
+@pytest.mark.log_nodes
 def test_damage_is_reported_and_stops_no_later_cursor(cluster, cursor):
     damage_object(cluster, *cluster.store.list_objects("purges"))
     assert get_error_code(read_changes(cluster, cursor)) == "EXPIRED"
@@ -44,6 +46,7 @@ def test_damage_is_reported_and_stops_no_later_cursor(cluster, cursor):
     assert "damaged: purges" in run_command(cluster, "inspect", verify=True).stdout
 
 
+@pytest.mark.log_nodes
 def test_next_purge_replaces_the_damaged_object(cluster, cursor):
     damage_object(cluster, *cluster.store.list_objects("purges"))
     run_successfully(cluster, "purge", prefix="globex:")
@@ -51,6 +54,7 @@ def test_next_purge_replaces_the_damaged_object(cluster, cursor):
     run_successfully(cluster, "inspect", verify=True)
 
 
+@pytest.mark.log_nodes
 def test_object_is_truncated_after_each_purge(cluster, cursor):
     [key], writer = cluster.store.list_objects("purges"), cluster.nodes[0].connect()
     cluster.store.put_object(key, b"")

@@ -19,6 +19,7 @@ def limited_server(request, cluster):
     return primary if request.param == "node" else start_router(cluster)
 
 
+@pytest.mark.log_nodes
 def test_refused_scan_closes_only_a_connection_without_a_library_name(limited_server):
     named_client, client = limited_server.connect(), limited_server.connect()
     assert named_client.call("CLIENT", "SETINFO", "LIB-NAME", "library") == "OK"
@@ -28,6 +29,7 @@ def test_refused_scan_closes_only_a_connection_without_a_library_name(limited_se
     assert client.stream.read() == b""
 
 
+@pytest.mark.log_nodes
 def test_phpredis_gets_no_reply_to_another_command_after_a_refused_scan(limited_server):
     program = """
         do { $cursor = null; } while ($redis->scan($cursor) !== false);
@@ -63,6 +65,7 @@ def test_replaced_primary_closes_the_connection_of_a_reader(cluster, read):
     assert reader.stream.read() == b""
 
 
+@pytest.mark.log_nodes
 def test_router_reports_the_staleness_of_its_freshest_node(cluster):
     """The Python client moves its feed consumers away from a stale router."""
     primary = cluster.start_primary(use_proxies=True)

@@ -50,6 +50,7 @@ def kill_and_clear_faults(cluster, primary):
     cluster.page_store.set_faults()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("history", ["0s", "1h"])
 @pytest.mark.parametrize("root_state", ["damaged", "missing"])
 def test_lost_root_is_rebuilt_with_every_write_and_the_history(cluster, root_state, history):
@@ -87,6 +88,7 @@ def test_prefix_without_a_database_is_refused(cluster):
     assert cluster.store.get_object("root") == b"of another program"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_root_damaged", [False, True])
 def test_repair_is_refused_while_a_primary_runs(cluster, is_root_damaged):
     write_checkpoints(cluster.start_primary(checkpoint_interval="100ms"), 1)
@@ -111,6 +113,7 @@ def test_paused_primary_commits_nothing_after_a_repair(cluster):
     assert read_tables(cluster.start_primary().connect()) == make_tables(2)
 
 
+@pytest.mark.log_nodes
 def test_lost_manifest_of_the_root_is_replaced_by_the_log(cluster):
     primary = cluster.start_primary(create_history="1h", checkpoint_interval="100ms")
     write_checkpoints(primary, 4)

@@ -42,6 +42,7 @@ def lose_old_manifest(cluster, history):
     return tables
 
 
+@pytest.mark.log_nodes
 def test_kept_checkpoint_replaces_a_lost_manifest(cluster):
     tables = lose_old_manifest(cluster, "24h")
     diagnosis = repair_database(cluster)
@@ -50,6 +51,7 @@ def test_kept_checkpoint_replaces_a_lost_manifest(cluster):
     assert read_tables(cluster.start_primary().connect(), "orders") == tables
 
 
+@pytest.mark.log_nodes
 def test_repair_names_a_lost_pack_that_the_log_attaches(cluster):
     primary = cluster.start_primary(create_history="24h")
     import_table(cluster, b"products")
@@ -63,6 +65,7 @@ def test_repair_names_a_lost_pack_that_the_log_attaches(cluster):
     assert lost_key in diagnosis
 
 
+@pytest.mark.log_nodes
 def test_repair_soon_after_a_full_catalog_continues_from_the_newest_checkpoint(cluster):
     """Fewer than three checkpoints follow the full catalog of checkpoint 8."""
     primary = cluster.start_primary(create_history="24h", checkpoint_interval="50ms", retention="1h")
@@ -82,6 +85,7 @@ def test_repair_soon_after_a_full_catalog_continues_from_the_newest_checkpoint(c
     assert "bytes of log in memory" not in run_successfully(cluster, "repair", apply=True)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_imported", [False, True])
 def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imported):
     """Nodes would hold the log of the whole history in memory, and the copier would suspect a rollback."""
@@ -115,6 +119,7 @@ def test_lost_pack_does_not_rewind_the_repair_of_a_root(cluster, standby, is_imp
     copier.wait_for_position(cluster.start_primary().connect().write("TABLE.CREATE", "last"))
 
 
+@pytest.mark.log_nodes
 def test_history_is_thinned_after_a_repair_that_follows_an_import(cluster):
     """The store still has the list of the import's tables, which has the name of a pack."""
     primary = cluster.start_primary(create_history="1h", checkpoint_interval="50ms")
@@ -147,6 +152,7 @@ def test_earlier_checkpoint_that_lacks_packs_counts_as_a_loss(cluster):
     assert "--accept-data-loss" in diagnosis
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_later_backup_lost", [False, True])
 def test_repair_of_the_root_keeps_a_young_history(cluster, is_later_backup_lost):
     """The first backup of the root in the primary's term precedes the first kept checkpoint."""

@@ -33,6 +33,7 @@ def assert_database_has(cluster, tables):
     assert read_tables(cluster.start_follower().connect()) == tables
 
 
+@pytest.mark.log_nodes
 def test_late_deletions_spare_the_database_that_was_restored_from_a_copy(cluster):
     gate = start_request_gate(cluster)
     old_primary = cluster.start_primary(store=format_store_url(gate.port), create_history="0s", **SHORT_RETENTION)
@@ -99,6 +100,7 @@ def test_late_puts_spare_the_recreated_database(cluster, key_part):
     assert_database_has(cluster, NEW_TABLES)
 
 
+@pytest.mark.log_nodes
 def test_import_spares_the_recreated_database(cluster, tmp_path):
     old_primary = cluster.start_primary()
     gate = start_request_gate(cluster)
@@ -117,6 +119,7 @@ def test_import_spares_the_recreated_database(cluster, tmp_path):
     assert_database_has(cluster, NEW_TABLES)
 
 
+@pytest.mark.log_nodes
 def test_restore_spares_the_recreated_database(cluster, tmp_path):
     old_primary = cluster.start_primary(create_history="1h")
     position = write_tables(old_primary.connect(), OLD_TABLES)
@@ -137,6 +140,7 @@ def test_restore_spares_the_recreated_database(cluster, tmp_path):
     assert restore.wait_for_exit() == 1
 
 
+@pytest.mark.log_nodes
 def test_late_deletion_of_a_hot_set_spares_the_recreated_database(cluster):
     def start_database():
         primary = cluster.start_primary(**SHORT_RETENTION)
@@ -160,6 +164,7 @@ def test_late_deletion_of_a_hot_set_spares_the_recreated_database(cluster):
     assert cluster.store.get_object(key) == b"of a removed node"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("directory", ["hot-sets", "challenges"])
 def test_purge_and_garbage_collection_spare_a_copy_in_a_directory_of_the_source(cluster, directory):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)

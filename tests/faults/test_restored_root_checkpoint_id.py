@@ -17,6 +17,7 @@ pytestmark = pytest.mark.page_store
 RETAINED_MANIFEST_COUNT = 32
 
 
+@pytest.mark.log_nodes
 def test_routed_connection_reads_after_the_root_was_restored(cluster):
     primary = cluster.start_primary(create_history="0s", retention="4s", snapshot_timeout="200ms")
     router = start_router(cluster)
@@ -44,6 +45,7 @@ def test_routed_connection_reads_after_the_root_was_restored(cluster):
     assert direct.checkpoint_id >= before.checkpoint_id
 
 
+@pytest.mark.log_nodes
 def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(cluster):
     primary = cluster.start_primary(create_history="1h")
     client = primary.connect()
@@ -63,6 +65,7 @@ def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(clu
     run_successfully(cluster, "inspect", verify=True)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("undone_checkpoint_count", [1, 3])
 @pytest.mark.parametrize("has_stream", [True, False])
 def test_follower_that_missed_a_rollback_exits_or_has_every_write(cluster, has_stream, undone_checkpoint_count):
@@ -101,6 +104,7 @@ def test_follower_that_missed_a_rollback_exits_or_has_every_write(cluster, has_s
     assert result == b"new" or (result == 1 and "rolled back" in follower.read_log())
 
 
+@pytest.mark.log_nodes
 def test_cache_only_node_that_missed_a_rollback_has_the_current_packs(cluster):
     primary = cluster.start_primary(create_history="24h", cache_dir=cluster.directory / "cache0", disk_cache="64MiB")
     node = cluster.spawn_node("follower", cache_only=True, cache_dir=cluster.directory / "cache1", disk_cache="64MiB")

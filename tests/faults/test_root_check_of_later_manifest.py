@@ -84,6 +84,7 @@ def test_false_404s_of_its_catalog_do_not_end_the_refusal_of_an_outdated_root(cl
     assert cluster.store.get_object("root") == outdated_root
 
 
+@pytest.mark.log_nodes
 def test_permanent_404_of_a_listed_unpublished_manifest_does_not_block_a_takeover(cluster):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -116,6 +117,7 @@ def test_follower_that_has_applied_a_lost_segment_of_an_unpublished_checkpoint_t
         assert node.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"0", b"1", b"2", b"after"]
 
 
+@pytest.mark.log_nodes
 def test_undeliverable_unpublished_manifest_without_a_segment_does_not_block_a_start(cluster):
     primary = cluster.start_primary()
     client = primary.connect()

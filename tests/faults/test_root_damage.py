@@ -36,6 +36,7 @@ def write_first_row(primary):
     return client.write("ROW.PUT", "t", "before", "value")
 
 
+@pytest.mark.log_nodes
 def test_primary_rewrites_a_root_that_the_store_cannot_deliver(cluster):
     gate = start_request_gate(cluster)
     primary = cluster.start_primary(store=format_store_url(gate.port))
@@ -47,6 +48,7 @@ def test_primary_rewrites_a_root_that_the_store_cannot_deliver(cluster):
     assert_store_has_keys(cluster, [b"after", b"before"])
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("has_checkpoint", "size"), [(False, -1), (True, -1), (True, 0)])
 def test_repair_restores_a_root_that_was_overwritten_with_a_damaged_object(cluster, has_checkpoint, size):
     primary = cluster.start_primary(**({} if has_checkpoint else {"checkpoint_interval": "1h"}))
@@ -62,6 +64,7 @@ def test_repair_restores_a_root_that_was_overwritten_with_a_damaged_object(clust
     assert_store_has_keys(cluster, [b"after", b"before"])
 
 
+@pytest.mark.log_nodes
 def test_deposed_primary_does_not_repair_the_root_of_its_successor(cluster):
     deposed = cluster.start_primary()
     deposed.wait_for_checkpoint(write_first_row(deposed))
@@ -80,6 +83,7 @@ def test_deposed_primary_does_not_repair_the_root_of_its_successor(cluster):
     assert_store_has_keys(cluster, [b"after", b"before", b"successor"])
 
 
+@pytest.mark.log_nodes
 def test_primary_does_not_write_its_root_into_a_prefix_with_other_objects(cluster):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(write_first_row(primary))
@@ -109,6 +113,7 @@ def test_primary_does_not_replace_a_root_that_is_damaged_only_in_transit(cluster
     assert cluster.store.get_object("root") == claim
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_nodes_exit_when_the_placeholder_of_a_copy_replaces_their_root(cluster, has_checkpoint):
     gate = start_request_gate(cluster)
@@ -224,6 +229,7 @@ def test_repair_recovers_from_an_outdated_root_that_has_no_backup(cluster):
     assert_store_has_keys(cluster, [b"1", b"before"])
 
 
+@pytest.mark.log_nodes
 def test_only_the_newest_backups_of_the_root_stay(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     write_first_row(primary)
@@ -238,6 +244,7 @@ def test_only_the_newest_backups_of_the_root_stay(cluster):
     wait_until(lambda: len(list_root_backups(cluster)) == 1, "one backup remains")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("fault", ["status_503", "status_507"])
 def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)

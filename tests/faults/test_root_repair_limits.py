@@ -31,6 +31,7 @@ def get_window(cluster):
     return run_successfully(cluster, "history").splitlines()[0]
 
 
+@pytest.mark.log_nodes
 def test_repair_of_the_root_preserves_the_window(cluster):
     primary = cluster.start_primary(use_proxies=True, create_history="1h")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -63,6 +64,7 @@ def test_repair_of_the_root_preserves_the_stored_format(cluster, released_binary
     assert "already has stored format 5" in run_successfully(cluster, "upgrade")
 
 
+@pytest.mark.log_nodes
 def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     outdated_root = cluster.store.get_object("root")
@@ -76,6 +78,7 @@ def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
+@pytest.mark.log_nodes
 def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
     primary = cluster.start_primary(use_proxies=True, create_history="1h")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -135,6 +138,7 @@ def test_primary_that_restores_its_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
+@pytest.mark.log_nodes
 def test_starting_node_leaves_a_damaged_root_to_the_repair(cluster):
     primary = cluster.start_primary(create_history="1h")
     follower = cluster.start_follower()
@@ -151,6 +155,7 @@ def test_starting_node_leaves_a_damaged_root_to_the_repair(cluster):
     assert follower.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"first", b"key"]
 
 
+@pytest.mark.log_nodes
 def test_restoring_an_outdated_root_recovers_the_terms_after_its_backup(cluster):
     primary = cluster.start_primary(create_history="1h")
     outdated_root = cluster.store.get_object("root")
@@ -170,6 +175,7 @@ def test_restoring_an_outdated_root_recovers_the_terms_after_its_backup(cluster)
     run_successfully(cluster, "inspect", verify=True)
 
 
+@pytest.mark.log_nodes
 def test_damaged_root_is_not_replaced_by_a_backup_whose_log_was_collected(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))

@@ -1,6 +1,9 @@
 """The store ignores the condition of a late update of the root, as MinIO does after a read error."""
 
+import pytest
 
+
+@pytest.mark.log_nodes
 def test_restart_recovers_every_write_after_a_late_root_update_of_the_same_term(cluster):
     primary = cluster.start_primary()
     client = primary.connect()

@@ -15,6 +15,7 @@ WORKLOAD_OPTIONS = {"route_writes": True, "read_timeout": "60s", "write_timeout"
 ANSWERS = {"ok", "NOTABLE", "STALE"}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_no_read_fails_while_one_follower_does(cluster, pytestconfig):
     cluster.start_primary()
@@ -41,6 +42,7 @@ def test_no_read_fails_while_one_follower_does(cluster, pytestconfig):
     assert router.stop() == 0
 
 
+@pytest.mark.log_nodes
 def test_waiting_read_leaves_a_follower_that_is_partitioned(cluster):
     """The follower still answers the router, but reaches neither the primary nor the store."""
     primary = cluster.start_primary(use_proxies=True)
@@ -86,6 +88,7 @@ def test_writes_follow_a_failover(cluster, pytestconfig, fault):
     assert not {"READONLY", "timeout", "disconnected"} & set(report["writes"]["outcomes"])
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_delayed_write_does_not_follow_a_later_one_when_its_node_is_the_primary_again(cluster):
     primary, candidate = cluster.start_primary(), cluster.start_follower(promotable=True)
@@ -128,6 +131,7 @@ def test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_prima
     assert time.monotonic() - failure_time < 4, reply
 
 
+@pytest.mark.log_nodes
 def test_write_on_a_slow_link_is_refused_at_the_deadline_of_a_failover(cluster):
     primary = cluster.start_primary()
     successor = cluster.start_follower(promotable=True, use_proxies=True, memory_cache="1GiB")

@@ -2,12 +2,15 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.client import WAIT, Client, get_error_code
 from harness.router import start_router
 from harness.store import BUCKET, PREFIX
 from harness.waiting import wait_until
 
 
+@pytest.mark.log_nodes
 def test_routed_consumers_leave_a_follower_without_the_store(cluster):
     writer = cluster.start_primary(create_history="1h").connect()
     failing_follower = cluster.start_follower(use_proxies=True, page_fetch_timeout="1s")

@@ -15,6 +15,7 @@ from harness.waiting import wait_until
 MIB = 1 << 20
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("trigger", ["promote", "sigterm"])
 def test_planned_switchover_loses_no_value_of_getdel(cluster, trigger):
     keys, value = [f"job{index}" for index in range(300)], bytes(100_000)
@@ -66,6 +67,7 @@ def test_stopping_primary_waits_for_a_steady_receiver_of_values(cluster, target)
     assert primary.wait_for_exit() == 0
 
 
+@pytest.mark.log_nodes
 def test_primary_does_not_evict_the_stream_of_a_steady_receiver(cluster):
     """The router needs no further reply until its client has received the first, which takes over 5 s."""
     keys, value = ["job1", "job2", "job3"], bytes(16 * MIB)
@@ -89,6 +91,7 @@ def test_primary_does_not_evict_the_stream_of_a_steady_receiver(cluster):
     assert value_count == len(keys) - primary.connect().call("EXISTS", *keys)
 
 
+@pytest.mark.log_nodes
 def test_writes_with_values_succeed_above_the_buffer_limit(cluster):
     """The requests exceed the limit. The replies in the router cannot double it, which would close connections."""
     client_count, value = 12, bytes(300_000)
@@ -108,6 +111,7 @@ def test_writes_with_values_succeed_above_the_buffer_limit(cluster):
     assert counts == {None: client_count * len(commands)}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_transaction", [False, True])
 def test_every_deleted_value_reaches_its_steady_receiver(cluster, is_transaction):
     """The values are six times the router's limit. Each client receives at ten times the rate that avoids eviction."""

@@ -25,6 +25,7 @@ def test_pipeline_fails_after_one_timeout_while_the_overlay_is_full(cluster):
     assert "an earlier write of this pipeline has timed out" in replies[-2].text
 
 
+@pytest.mark.log_nodes
 def test_new_write_avoids_links_that_have_timed_out(cluster):
     primary = cluster.start_primary(use_proxies=True)
     router = start_router(cluster)

@@ -72,6 +72,7 @@ def test_cached_rows_follow_writes_snapshots_and_restarts_from_a_checkpoint(clus
     assert_hot_rows(client, None)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.history(window="2s")
 def test_cached_rows_under_the_checked_workload(scenario):
     # Gets and overwrites of the same rows. In a smaller cache, the pages that an adoption warms would evict all rows.

@@ -34,6 +34,7 @@ def primary(cluster):
     return node
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_routed", [False, True], ids=["direct", "routed"])
 def test_transaction_checks_its_token(cluster, primary, is_routed):
     stored_token = primary.get_info()["applied_position"]
@@ -53,6 +54,7 @@ def test_transaction_checks_its_token(cluster, primary, is_routed):
     assert get_error_code(client.call("EXEC")) == "EXECABORT"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("request_name", ["write", "feed"])
 def test_open_python_session_learns_of_its_lost_write(cluster, primary, request_name):
     with fstore.Client(format_address(primary.peer_proxy.port), **TIMEOUTS) as client:
@@ -65,6 +67,7 @@ def test_open_python_session_learns_of_its_lost_write(cluster, primary, request_
         assert primary.connect().read_latest("ROW.GET", "orders", "3") is None
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("bound", ["position", "max_staleness"])
 def test_python_feed_of_an_isolated_follower_does_not_report_caught_up(cluster, bound):
     primary = cluster.start_primary(use_proxies=True, create_history="24h")

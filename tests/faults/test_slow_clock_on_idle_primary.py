@@ -17,6 +17,7 @@ def list_kept_checkpoints(cluster):
     return json.loads(run_successfully(cluster, "history", json=True))["checkpoints"]
 
 
+@pytest.mark.log_nodes
 def test_times_stay_restorable_after_a_slow_clock_without_writes(cluster, tmp_path):
     """The forward steps simulate two hours."""
     set_clock_offset = preload_clock_library(cluster, tmp_path)

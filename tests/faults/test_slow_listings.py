@@ -21,6 +21,7 @@ def delay_log_listings(cluster, delay_ms):
     cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "stall", "delay_ms": delay_ms})
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("listing_delay_ms", [900, 2000])
 @pytest.mark.parametrize("fault", ["partition", "rejected_puts"])
 def test_primary_without_store_is_replaced(cluster, fault, listing_delay_ms):
@@ -38,6 +39,7 @@ def test_primary_without_store_is_replaced(cluster, fault, listing_delay_ms):
     wait_until(lambda: follower.has_info(role="primary"), "the follower takes over", timeout_s=70)
 
 
+@pytest.mark.log_nodes
 def test_one_of_three_candidates_replaces_a_killed_primary(cluster):
     primary = cluster.start_primary()
     followers = [cluster.start_follower(promotable=True) for _ in range(3)]
@@ -49,6 +51,7 @@ def test_one_of_three_candidates_replaces_a_killed_primary(cluster):
     assert [node.get_info()["term"] for node in followers] == [2, 2, 2]
 
 
+@pytest.mark.log_nodes
 def test_follower_claims_no_term_while_listings_fail(cluster):
     primary = cluster.start_primary()
     follower = cluster.start_follower(promotable=True)
@@ -94,6 +97,7 @@ def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster)
         wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=90)
 
 
+@pytest.mark.log_nodes
 def test_history_finds_the_end_of_the_log_while_each_listing_is_truncated(cluster):
     client = cluster.start_primary(create_history="1h").connect()
     client.write("TABLE.CREATE", "t")
@@ -120,6 +124,7 @@ def test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing(
     wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
 
 
+@pytest.mark.log_nodes
 def test_primary_without_checkpoints_is_not_deposed_while_listings_fail(cluster):
     client = cluster.start_primary().connect()
     follower = cluster.start_follower(promotable=True)
@@ -145,6 +150,7 @@ def test_successor_of_a_stopping_primary_claims_its_term_without_a_listing(clust
     follower.wait_until_primary()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("directory", ["/log/", "/checkpoints/"])
 def test_promotion_deposes_no_primary_while_listings_fail(cluster, directory):
     client = cluster.start_primary().connect()
@@ -159,6 +165,7 @@ def test_promotion_deposes_no_primary_while_listings_fail(cluster, directory):
     assert follower.connect().call("PROMOTE") == "OK"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(
     "fault", [{"fault": "stall", "delay_ms": 20_000}, {"fault": "status_503"}], ids=["slow", "503"]
 )

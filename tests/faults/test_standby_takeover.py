@@ -29,6 +29,7 @@ def test_first_primary_adds_the_seals_that_the_copier_has_not_stored(cluster, st
     assert verification.returncode == 0, verification.stdout
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("method", "path_part"), [("GET", "/checkpoints/"), ("PUT", "/root")])
 def test_primary_takes_over_although_the_copier_raises_the_term_meanwhile(cluster, standby, method, path_part):
     """The node is loading the catalog, or has sent its claim."""

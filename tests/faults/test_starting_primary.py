@@ -20,6 +20,7 @@ def test_node_that_serves_reads_survives_a_transient_403(cluster):
     primary.wait_until_primary()
 
 
+@pytest.mark.log_nodes
 def test_delayed_claim_does_not_depose_a_recovered_primary(cluster):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))

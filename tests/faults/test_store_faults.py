@@ -41,6 +41,7 @@ def inject_faults_during_takeover(scenario, rules):
         store.set_faults()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize("name", FAULT_RULES)
 def test_store_fault(scenario, name):
@@ -70,6 +71,7 @@ def test_slow_store_causes_no_repeated_takeovers(scenario, delay_ms):
         assert len(new_terms) <= 1
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_primary_that_cannot_checkpoint_loses_nothing(scenario):
     for primary in scenario.run_rounds():
@@ -130,6 +132,7 @@ def test_writes_during_a_store_outage_use_bounded_memory(cluster):
     assert call_until_answered(primary, "TABLE.TRUNCATE", "table") > 0
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_silently_dropped_store_connections_are_replaced_together(cluster):
     primary = cluster.start_primary()
@@ -151,6 +154,7 @@ def test_silently_dropped_store_connections_are_replaced_together(cluster):
     assert [get_error_code(reply) for reply in replies[2:]] == [None] * 3
 
 
+@pytest.mark.log_nodes
 def test_primary_that_can_only_read_the_store_is_replaced(scenario):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.store_proxy.reject_requests("PUT")
@@ -184,6 +188,7 @@ def test_full_store_refuses_writes_and_is_collected_without_a_primary(scenario):
         primary.restart()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_unreadable_pack_does_not_postpone_adoption_past_the_retention(cluster):
     primary = cluster.start_primary(retention="4s", snapshot_timeout="3s")

@@ -33,6 +33,7 @@ def wait_for_store_error(node, text):
     wait_until(lambda: text in node.read_log(), f"{node} logs {text!r}")
 
 
+@pytest.mark.log_nodes
 def test_check_passes_and_deletes_its_objects(cluster):
     primary = cluster.start_primary()
     follower = cluster.start_follower(promotable=True)
@@ -79,6 +80,7 @@ def test_primary_does_not_start_on_a_store_without_ranges(cluster):
     assert "ignored the Range header" in primary.read_log()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 @pytest.mark.parametrize("name", ["no_conditions", "non_atomic"])
 def test_follower_serves_reads_but_never_takes_over_on_an_unsafe_store(cluster, name):
