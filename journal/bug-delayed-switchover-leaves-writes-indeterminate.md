@@ -17,6 +17,9 @@ Asking the members would leave exactly those batches open. So the old primary st
 The first one with a gap, a cut or no records is the successor's own, and starts where the recovered log ends. Every successor writes one at once, also in 0.5.0.
 The writes stay indeterminate if a third node takes over meanwhile, or if the first write of the old term is among them.
 
+**Review.** An independent tester (a model) killed the successor before its first segment. The old primary then waited for `--write-timeout`, and nobody took over for 12 s.
+It now stops waiting once the successor does not answer, also without log nodes.
+
 **Cost.** The old primary steps down after the successor's first segment, and holds the writes until then. Each batch adds an entry to a queue.
 
 **Tests.** `SwitchoverTest.ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndeterminate`, `DelayedSwitchoverTest`, and `test_late_claim_on_log_nodes_decides_every_write`.

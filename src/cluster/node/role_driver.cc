@@ -27,9 +27,15 @@ constexpr Duration kMaxClientContactAge = 10s;
 // nothing.
 constexpr Duration kLogUploadTimeout = 20s;
 constexpr Duration kDrainRootPollInterval = 100ms;
+constexpr int kSuccessorChecksPerTimeout = 2;
 
 Task<bool> move_log_to_store(Primary& primary) {
   co_await primary.move_log_to_store();
+  co_return true;
+}
+
+Task<bool> decide_writes(Primary& primary) {
+  co_await primary.decide_writes_in_flight();
   co_return true;
 }
 
@@ -294,9 +300,16 @@ Task<Status> RoleDriver::wait_until_deposed() const {
 }
 
 Task<Status> RoleDriver::decide_writes_in_flight() const {
-  if (components_.publisher->get_switchover_request_time() != kDistantPast)
-    co_await components_.primary->decide_writes_in_flight();
-  co_return Status();
+  if (components_.publisher->get_switchover_request_time() == kDistantPast) co_return Status();
+  TaskGroup tasks;
+  Future<bool> decision = tasks.spawn(decide_writes(*components_.primary));
+  // Only the successor's log decides them, and this node may have to replace a successor that has failed.
+  while (true) {
+    co_await decision.wait_until_ready(get_current_time() + options_.failover_timeout / kSuccessorChecksPerTimeout);
+    if (decision.is_ready()) co_return Status();
+    const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+    if (!co_await is_primary_answering(environment_.transport, *root, options_.failover_timeout)) co_return Status();
+  }
 }
 
 Reachability RoleDriver::get_reachability() const {

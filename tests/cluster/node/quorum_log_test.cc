@@ -244,6 +244,20 @@ TEST_P(DelayedSwitchoverTest, OldPrimaryDecidesEveryWriteFromTheSuccessorsLog) {
   for (const size_t index : {0, 1, 2}) EXPECT_EQ(scan_table(index, "t"), expected);
 }
 
+TEST_F(QuorumLogTest, OldPrimaryOfADelayedSwitchoverDoesNotWaitForASuccessorThatHasCrashed) {
+  write_rows(1);
+  inject_fault(1, kPut, kRootKey, kHoldRequest);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return get_branch_count("writes resumed without a switchover") > 0; }));
+  remove_faults(1);
+  inject_fault(1, kPut, "log/", kHoldRequest);
+  for (int count = 0; count < 20; ++count, run_for(20ms)) send_command(0, {"ROW.PUT", "t", make_key(0), "value"});
+  get_node(1).crash();
+  EXPECT_TRUE(run_until([&] { return read_stored_root().term == 3; }, 4s));
+  wait_for_takeover(0);
+  expect_all_rows(0);
+}
+
 INSTANTIATE_TEST_SUITE_P(MemberCounts, DelayedSwitchoverTest, testing::Values(0, 1, 2, 3));
 
 TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
