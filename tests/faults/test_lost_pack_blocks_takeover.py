@@ -56,7 +56,6 @@ def kill_primary_after_manifest(cluster, has_page_list=True, **options):
     return tables, pack_keys
 
 
-@pytest.mark.log_nodes
 @pytest.mark.parametrize("has_page_list", [True, False])
 def test_repair_publishes_the_checkpoint_that_replaces_a_lost_pack(cluster, has_page_list):
     tables, pack_keys = kill_primary_after_manifest(cluster, has_page_list)

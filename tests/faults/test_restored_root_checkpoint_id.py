@@ -65,7 +65,6 @@ def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(clu
     run_successfully(cluster, "inspect", verify=True)
 
 
-@pytest.mark.log_nodes
 @pytest.mark.parametrize("undone_checkpoint_count", [1, 3])
 @pytest.mark.parametrize("has_stream", [True, False])
 def test_follower_that_missed_a_rollback_exits_or_has_every_write(cluster, has_stream, undone_checkpoint_count):

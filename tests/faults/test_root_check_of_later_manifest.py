@@ -117,7 +117,6 @@ def test_follower_that_has_applied_a_lost_segment_of_an_unpublished_checkpoint_t
         assert node.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"0", b"1", b"2", b"after"]
 
 
-@pytest.mark.log_nodes
 def test_undeliverable_unpublished_manifest_without_a_segment_does_not_block_a_start(cluster):
     primary = cluster.start_primary()
     client = primary.connect()
