@@ -5,10 +5,10 @@ import pytest
 from harness.erasure import MarkerSearch
 from harness.standby import Copier
 from harness.store import format_store_url
-from harness.transfer import SHORT_RETENTION, read_objects, replace_objects, run_command, run_successfully
+from harness.transfer import SHORT_RETENTION, read_objects, replace_objects, run_command
 from harness.waiting import wait_until
 
-pytestmark = pytest.mark.known_issue("a purge misses SLOWLOG, and standbys and disks of which the store has no record")
+pytestmark = pytest.mark.known_issue("a purge misses standbys and disks of which the store has no record")
 
 SECRET = b"secret-of-a-customer"
 
@@ -20,17 +20,6 @@ def start_database(cluster):
     client.write("TABLE.CREATE", "users")
     primary.wait_for_checkpoint(client.write("ROW.PUT", "users", SECRET, "value"))
     return primary
-
-
-def test_purge_erases_the_slow_log(cluster, has_trigger):
-    client = start_database(cluster).connect()
-    if has_trigger:  # The read is slow, because it waits for a position that does not exist.
-        client.expect_error("BEHIND", "ROW.GET", "users", SECRET, "AFTER", 1 << 52, "WAIT", 1500)
-    else:
-        client.call("SLOWLOG", "RESET")
-    client.write("TABLE.DROP", "users")
-    run_successfully(cluster, "purge")
-    assert SECRET.decode() not in repr(client.call("SLOWLOG", "GET", -1))
 
 
 def test_purge_does_not_succeed_while_a_standby_has_the_row(cluster, standby, has_trigger):

@@ -111,7 +111,8 @@ bool PendingRead::try_take_row(const FirstLookup& lookup) {
   result_point_ = lookup.snapshot->point;
   outcome_ = {.position = lookup.snapshot->point.position,
               .checkpoint_id = lookup.snapshot->checkpoint.id,
-              .min_deadline_ms = lookup.row->deadline_ms};
+              .min_deadline_ms = lookup.row->deadline_ms,
+              .absent_rows = lookup.row->value ? 0 : 1};
   return true;
 }
 
@@ -255,6 +256,7 @@ ReadOutcome make_read_outcome(const Snapshot& snapshot, const ReadExecution& exe
       .element_count = execution.get_element_count(),
       .number = execution.get_number(),
       .min_deadline_ms = execution.get_min_deadline_ms(),
+      .absent_rows = execution.get_absent_rows(),
       .detail = std::string(execution.get_missing_table())};
 }
 

@@ -155,6 +155,7 @@ ReadExecution::Progress ReadExecution::visit_value(const ValueLookup& lookup, El
   const std::optional<std::string_view>& value = lookup.value;
   const std::string_view bytes = value.value_or("");
   min_deadline_ms_ = std::min(min_deadline_ms_, lookup.deadline_ms);
+  if (!value && element_count_ < absent_rows_.size()) absent_rows_[element_count_] = true;
   if (request_->row_result != ReadRequest::RowResult::kValue) {
     number_ += measure_row(request_->row_result, lookup, snapshot_->log_time_ms);
     ++element_count_;

@@ -53,6 +53,7 @@ class ReadExecution {
   [[nodiscard]] int64_t get_number() const { return number_; }
   // See ReadOutcome::min_deadline_ms.
   [[nodiscard]] uint64_t get_min_deadline_ms() const;
+  [[nodiscard]] const AbsentRows& get_absent_rows() const { return absent_rows_; }
   // Changes whenever it produces rows or passes deleted ones.
   [[nodiscard]] size_t get_progress_counter() const {
     return element_count_ + (scan_ ? scan_->get_skipped_bytes() : 0) +
@@ -92,6 +93,7 @@ class ReadExecution {
   size_t element_count_ = 0;
   int64_t number_ = 0;
   uint64_t min_deadline_ms_ = kNoDeadlineMs;  // Without the rows of `scan_`.
+  AbsentRows absent_rows_;
   size_t result_bytes_ = 0;
   size_t slice_bytes_ = 0;
   size_t part_offset_ = 0;     // In the next element.

@@ -1,6 +1,7 @@
 // Reads and their outcomes, independent of any protocol.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <span>
 #include <string>
@@ -87,6 +88,9 @@ struct ReadWaits {
 // Why a read was not served.
 enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired, kDiverged };
 
+// Bit `index` is set if a get has not found its row `index`. Later rows are not sampled for the hot set.
+using AbsentRows = std::bitset<128>;
+
 struct ReadOutcome {
   enum class Kind : uint8_t { kServed, kNoTable, kRefused, kShed, kTooLarge };
 
@@ -97,8 +101,9 @@ struct ReadOutcome {
   size_t element_count = 0;
   int64_t number = 0;                        // See RowResult. For ScanResult::kMatchingKeys, the next cursor.
   uint64_t min_deadline_ms = kNoDeadlineMs;  // Of the rows that the result depends on.
-  std::string detail;                        // The missing table, or the reason for the refusal.
-  std::string store_error;                   // Why a page could not be read.
+  AbsentRows absent_rows;
+  std::string detail;       // The missing table, or the reason for the refusal.
+  std::string store_error;  // Why a page could not be read.
 };
 
 }  // namespace fstore

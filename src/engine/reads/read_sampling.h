@@ -7,6 +7,7 @@
 namespace fstore {
 
 // Offers `sampler` the keys of a read that `snapshot` has served, for as long as samples are due.
-void sample_keys(const ReadRequest& request, const Snapshot& snapshot, KeySampler& sampler);
+void sample_keys(const ReadRequest& request, const AbsentRows& absent_rows, const Snapshot& snapshot,
+                 KeySampler& sampler);
 
 }  // namespace fstore

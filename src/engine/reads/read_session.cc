@@ -83,7 +83,7 @@ TimePoint ReadSession::get_proof_time() const {
 }
 
 bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& snapshot, uint64_t min_deadline_ms,
-                                   TimePoint now) {
+                                   const AbsentRows& absent_rows, TimePoint now) {
   // The thread may have been paused since the first check, and only MAXSTALE can stop holding.
   if (request.options.max_staleness) {
     now = service_.pauses.read_time(now);
@@ -94,7 +94,7 @@ bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& s
     const std::optional<TimePoint> check_time = get_expiry_check_time(request, now);
     if (check_time && is_overdue(min_deadline_ms, *check_time)) return false;
   }
-  record_served_read(request, snapshot);
+  record_served_read(request, snapshot, absent_rows);
   return true;
 }
 
@@ -103,7 +103,8 @@ std::optional<ReadOutcome> ReadSession::try_complete_read(PendingRead& read, Mem
   if (read.is_prefetching() || !try_start_execution(read, now)) return std::nullopt;
   const Progress progress = read.advance(owner);
   if ((progress != Progress::kFinished && progress != Progress::kNoTable) || is_result_too_large(read) ||
-      !try_serve_result(read.get_request(), *read.get_snapshot(), read.get_outcome().min_deadline_ms, now)) {
+      !try_serve_result(read.get_request(), *read.get_snapshot(), read.get_outcome().min_deadline_ms,
+                        read.get_outcome().absent_rows, now)) {
     return std::nullopt;
   }
   return read.get_outcome();
@@ -167,7 +168,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     }
     if (!wait_start_time)
       service_.counters.deferred_read_durations.record_duration(now - get_latency_start_time(request));
-    record_served_read(request, snapshot);
+    record_served_read(request, snapshot, read.get_outcome().absent_rows);
     co_return read.get_outcome();
   }
 }
@@ -400,13 +401,14 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
                      options.is_latest && acknowledged.time < request.arrival_time ? "LATEST" : "MAXSTALE");
 }
 
-void ReadSession::record_served_read(const ReadRequest& request, const Snapshot& snapshot) {
+void ReadSession::record_served_read(const ReadRequest& request, const Snapshot& snapshot,
+                                     const AbsentRows& absent_rows) {
   last_position_ = snapshot.point.position;
   has_served_read_ = true;
   has_new_served_read_ = true;
   service_.counters.reads.increment();
   KeySampler& sampler = service_.engine.get_key_sampler();
-  if (sampler.is_sample_due(request.arrival_time)) sample_keys(request, snapshot, sampler);
+  if (sampler.is_sample_due(request.arrival_time)) sample_keys(request, absent_rows, snapshot, sampler);
   if (request.type != ReadRequest::Type::kBeginSnapshot) return;
   pinned_snapshot_.emplace(snapshot, service_.reclaimer);
   snapshot_deadline_ = service_.executor.get_time() + service_.timeouts.snapshot_timeout;

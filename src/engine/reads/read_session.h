@@ -31,7 +31,7 @@ class ReadSession {
   // Counts the read as served by `snapshot`, from find_snapshot(), unless its result has become too old.
   // `min_deadline_ms` is as in ReadOutcome.
   [[nodiscard]] bool try_serve_result(const ReadRequest& request, const Snapshot& snapshot, uint64_t min_deadline_ms,
-                                      TimePoint now);
+                                      const AbsentRows& absent_rows, TimePoint now);
   // Serves `read` if it needs no wait, no page fetch and at most one more slice.
   std::optional<ReadOutcome> try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now);
 
@@ -135,7 +135,7 @@ class ReadSession {
   // Returns a refusal unless the read may start again.
   std::optional<ReadOutcome> check_lost_snapshot(PendingRead& read) const;
   [[nodiscard]] TimePoint get_fetch_start_time(const PendingRead& read) const;
-  void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
+  void record_served_read(const ReadRequest& request, const Snapshot& snapshot, const AbsentRows& absent_rows);
   Task<> release_snapshot_at_expiry(std::shared_ptr<Signal> expiry);
 
   ReadService& service_;

@@ -445,6 +445,8 @@ Task<> CommandExecutor::complete_promotion() {
 
 Task<> CommandExecutor::complete_purge(Result<PurgeRequest> request) {
   if (!request) co_return reject_request(request.error().message);
+  // Its entries have keys and table names.
+  if (request->step == PurgeStep::kCache) worker_.context.slow_log.remove_entries([](const SlowRead&) { return true; });
   const PurgeReply reply = co_await run_purge_step(worker_.context.node, std::move(*request));
   reject_if_failed(
       reply.map([&](const std::vector<bool>& is_finished) { write_purge_reply(is_finished, get_reply_writer()); }));

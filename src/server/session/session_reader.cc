@@ -60,7 +60,7 @@ bool SessionReader::try_read(const Request& request, FirstLookup& lookup, TimePo
   if (snapshot == nullptr) return false;
   if (lookup.snapshot != snapshot) return try_execute(request, *snapshot, lookup, now);
   if (lookup.row == nullptr || lookup.row->value.value_or("").size() > kMaxUnreservedResultBytes ||
-      !session_.try_serve_result(request.read, *snapshot, lookup.row->deadline_ms, now)) {
+      !session_.try_serve_result(request.read, *snapshot, lookup.row->deadline_ms, lookup.row->value ? 0 : 1, now)) {
     return false;
   }
   ReplyWriter writer(replies_.get_tail(), protocol_);
@@ -83,7 +83,8 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
                                                 [](size_t) { return kMaxUnreservedResultBytes; });
   work_bytes_ += execution.get_slice_bytes();
   const bool is_served = (progress == Progress::kFinished || progress == Progress::kNoTable) &&
-                         session_.try_serve_result(request.read, snapshot, execution.get_min_deadline_ms(), now);
+                         session_.try_serve_result(request.read, snapshot, execution.get_min_deadline_ms(),
+                                                   execution.get_absent_rows(), now);
   const bool can_continue = progress == Progress::kMissingPages || progress == Progress::kBudgetExhausted;
   if (can_continue) slice.encoded_elements.assign(output, result_offset);
   if (!is_served || progress == Progress::kNoTable) output.resize(reply_offset);

@@ -19,6 +19,11 @@ class PrewarmTest : public ClusterFixture {
     fill_table("t", kRowCount, 'a');
     wait_for_checkpoint();
   }
+  // Only the keys of existing rows are sampled.
+  void add_named_rows() {
+    commit_write({"ROW.PUT", "t", "purged-key", "", "other-key", ""});
+    wait_for_checkpoint();
+  }
   bool is_warm() { return get_node(kFollower).get_node().get_status().is_warm; }
   void restart_and_wait_until_warm() {
     restart_node(kFollower);
@@ -187,6 +192,7 @@ TEST_F(PrewarmTest, FollowerSavesOncePerMinuteAndNotWhenIdle) {
 
 TEST_F(PrewarmTest, NodeDiscardsItsSamplesOnceItsHotSetIsDeleted) {
   start_with_rows(16 * kMiB);
+  add_named_rows();
   read_row(kFollower, "purged-key");
   run_for(2 * HotSetSaver::kInterval);
   ASSERT_THAT(read_saved_hot_set(), testing::HasSubstr("purged-key"));
@@ -201,6 +207,7 @@ TEST_F(PrewarmTest, NodeDiscardsItsSamplesOnceItsHotSetIsDeleted) {
 
 TEST_F(PrewarmTest, FirstHotSetOmitsSamplesThatAPurgeMayHaveMissed) {
   start_with_rows(16 * kMiB);
+  add_named_rows();
   inject_fault(kFollower, kPut, kHotSetKeyPrefix, StoreFault::kFailRequest);
   read_row(kFollower, "purged-key");
   run_for(5min);
@@ -215,6 +222,7 @@ TEST_F(PrewarmTest, FirstHotSetOmitsSamplesThatAPurgeMayHaveMissed) {
 
 TEST_F(PrewarmTest, LatePutDoesNotUndoAnErasure) {
   start_with_rows(16 * kMiB);
+  add_named_rows();
   for (int round = 0; round < 2; ++round) {  // Without and with an existing object.
     inject_fault(kFollower, kPut, kHotSetKeyPrefix, StoreFault::kFailAndHold, 1);
     read_row(kFollower, "purged-key");
@@ -228,6 +236,7 @@ TEST_F(PrewarmTest, LatePutDoesNotUndoAnErasure) {
 
 TEST_F(PrewarmTest, ErasureWithoutSamplesReplacesTheHotSet) {
   start_with_rows(16 * kMiB);
+  add_named_rows();
   read_row(kFollower, "purged-key");
   wait_for_hot_sets(1);
   ASSERT_THAT(read_saved_hot_set(), testing::HasSubstr("purged-key"));
