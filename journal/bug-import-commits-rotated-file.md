@@ -15,5 +15,6 @@ kept up to half of `RLIMIT_NOFILE`; further files are checked by path, so deleti
 
 **Tests.** `test_a_file_that_is_rotated_before_it_is_opened_is_not_committed` and the two tests after it in `tests/faults/test_transfer_completeness.py`.
 
-**Open.** Renaming one of those further files after the read fails the import, although it is complete. Accepting an absent path would miss appends to the renamed file, so the
-refusal stays. The expected failure is `test_one_of_many_files_can_be_renamed_after_the_read`.
+**Further files.** Renaming one of them after the read failed the import, and accepting an absent path would miss appends to the renamed file. Each now has an inotify watch, which follows the file and takes no descriptor.
+If its path names another file or none, the import continues only if the watch has reported a rename or a deletion, and no modification. Without a watch, or after the queue of events has overflowed, it still refuses.
+`test_one_of_many_files_can_be_renamed_after_the_read` covers both outcomes.

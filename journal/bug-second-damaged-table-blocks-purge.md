@@ -16,6 +16,7 @@ whose unreached bytes are only the known roots of dropped subtrees needs no dire
 
 **Open.** If a pack has pages of both tables, a purge has to delete it. The remaining table's pages cannot move, because the references to them are in the unreadable page, and they
 are needed again once that page is restored. So no purge can succeed without destroying rows that nobody has deleted.
+Storing the pack again with zeros for the dropped pages would keep those references valid. But copies, standbys and disk caches rely on a name never denoting other content, and would keep the old bytes while the purge reports success.
 
 **Tests.** The last two of `tests/faults/test_damaged_packs.py`, and `DamagedPackTest.Recount*`.
 

@@ -14,7 +14,9 @@ probes the first segment of the newest kept checkpoint before each publication, 
 **Limit.** On another machine than the last primary's, the time for which the store was full before the command [does not count](bug-start-during-clock-step-expires-history.md). There, the command frees that log only with a
 window below half of its `--retry-timeout`.
 
-**Open.** That limit applies on every machine if the store has the manifest of an unpublished checkpoint, whose age no root records. Its `Last-Modified` would bring back the
-loss under a clock step. `test_short_window_deletes_the_log_before_an_unpublished_checkpoint` is an expected failure.
+**An unpublished checkpoint.** That limit applied on every machine if the store had the manifest of one, whose age no root records. Its `Last-Modified` alone would bring back the loss under a clock step.
+The collector now takes the later of two times: back from the store's `Date`, and forward from the manifest of the root's checkpoint, whose age the root has. A step forward spoils only the first, and a step back only the second.
+Both are too early only if the store's clock was behind just for that manifest. It costs one GET. The tests are `test_short_window_deletes_the_log_before_an_unpublished_checkpoint` and
+`test_step_of_the_store_clock_does_not_age_an_unpublished_checkpoint`.
 
 **Test.** `test_short_window_deletes_the_log_after_the_newest_kept_checkpoint`.

@@ -195,11 +195,10 @@ def test_the_file_count_can_exceed_the_descriptor_limit(cluster, tmp_path):
     assert len(read_tables(client)[b"t"]) == len(paths)
 
 
-@pytest.mark.parametrize(
-    "file_index",
-    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is checked by path"))],
-)
-def test_one_of_many_files_can_be_renamed_after_the_read(cluster, tmp_path, file_index):
+@pytest.mark.parametrize("file_index", [0, -1])
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_appended", [False, True])
+def test_one_of_many_files_can_be_renamed_after_the_read(cluster, tmp_path, file_index, is_deleted, is_appended):
     client = cluster.start_primary().connect()
     paths = [tmp_path / f"{index}.csv" for index in range(200)]
     for path in paths:
@@ -209,10 +208,12 @@ def test_one_of_many_files_can_be_renamed_after_the_read(cluster, tmp_path, file
     command = format_command(cluster, "import", *paths, table="t", store=format_store_url(gate.port))
     importer = cluster.own_process(Process(["prlimit", "--nofile=256", *command], tmp_path / "import.log"))
     gate.wait_until_holding()
-    paths[file_index].rename(tmp_path / "renamed")
+    with paths[file_index].open("a") as file:
+        paths[file_index].unlink() if is_deleted else paths[file_index].rename(tmp_path / "renamed")
+        file.write("late,1\n" if is_appended else "")
     gate.release_requests()
-    assert importer.wait_for_exit() == 0, importer.read_log()
-    assert len(read_tables(client)[b"t"]) == len(paths)
+    assert importer.wait_for_exit() == (1 if is_appended else 0), importer.read_log()
+    assert len(read_tables(client).get(b"t", {})) == (0 if is_appended else len(paths))
 
 
 @pytest.mark.parametrize("flags", [["--replace"], []])

@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from harness.request_gate import SkewedDateHandler, start_request_gate
+from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
 from harness.waiting import wait_until
 
@@ -60,13 +62,7 @@ def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster, 
     assert_later_positions_are_restorable(cluster, primary)
 
 
-@pytest.mark.parametrize(
-    "has_unpublished_manifest",
-    [
-        pytest.param(False, id="control"),
-        pytest.param(True, marks=pytest.mark.xfail(reason="no root has the age of that manifest", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("has_unpublished_manifest", [False, True])
 def test_short_window_deletes_the_log_before_an_unpublished_checkpoint(cluster, has_unpublished_manifest):
     """The window exceeds --retry-timeout."""
     primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
@@ -83,3 +79,26 @@ def test_short_window_deletes_the_log_before_an_unpublished_checkpoint(cluster, 
     time.sleep(32)
     run_command(cluster, "history", keep="15s", retry_timeout="10s")
     assert log_keys.isdisjoint(cluster.store.list_objects("log/"))
+
+
+def test_step_of_the_store_clock_does_not_age_an_unpublished_checkpoint(cluster):
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "checkpointed"))
+    log_keys = cluster.store.list_objects("log/").keys()
+    gate = start_request_gate(cluster)
+    gate.RequestHandlerClass, gate.date_offset_s = SkewedDateHandler, 600
+    time.sleep(11)  # The collector spares two windows.
+    cluster.page_store.set_faults(FULL_STORE | {"key_contains": "root"})
+    window_end_time = time.monotonic() + 5
+    writer.write("ROW.PUT", "t", "k", "unpublished")
+    cluster.page_store.wait_for_injections(1)
+    cluster.page_store.set_faults(FULL_STORE)
+    start_command(cluster, "history", store=format_store_url(gate.port), keep="5s")
+    while True:
+        stored_keys = cluster.store.list_objects("log/").keys()
+        if time.monotonic() >= window_end_time:
+            break
+        assert log_keys <= stored_keys
+        time.sleep(0.1)

@@ -167,8 +167,26 @@ class FullStoreCollector {
     const Result<StoredObject> manifest = co_await get_object_or_confirm_absence(
         store_, {get_manifest_key({root_.term, root_.checkpoint.id + 1}), ByteRange{0, 1}});
     if (!manifest) co_return has_error_code(manifest, ErrorCode::kNotFound);
-    if (std::exchange(next_manifest_etag_, manifest->etag) != manifest->etag) next_manifest_time_ = get_current_time();
+    if (std::exchange(next_manifest_etag_, manifest->etag) != manifest->etag)
+      next_manifest_time_ = co_await bound_write_time(*manifest);
     co_return get_current_time() - next_manifest_time_ >= window;
+  }
+
+  // Returns the latest time at which `next_manifest` can have been written. The store's clock measures that both back
+  // from now, and forward from the manifest of the root's checkpoint, whose age the root has. A step of that clock
+  // makes only one of the two too early.
+  Task<TimePoint> bound_write_time(const StoredObject& next_manifest) {
+    const TimePoint now = get_current_time();
+    const uint64_t id = root_.checkpoint.id;
+    if (id == 0 || !next_manifest.modification_time_ms || !next_manifest.response_time_ms) co_return now;
+    const Result<StoredObject> manifest =
+        co_await store_.get_object({get_manifest_key(root_.get_checkpoint_name(id)), ByteRange{0, 1}});
+    const uint64_t write_time_ms = *next_manifest.modification_time_ms + kStoreTimeResolutionMs;
+    const uint64_t previous_time_ms = manifest ? manifest->modification_time_ms.value_or(UINT64_MAX) : UINT64_MAX;
+    if (write_time_ms <= previous_time_ms || write_time_ms > *next_manifest.response_time_ms) co_return now;
+    const std::chrono::milliseconds age(*next_manifest.response_time_ms - write_time_ms);
+    const std::chrono::milliseconds delay(write_time_ms - previous_time_ms);
+    co_return std::min(now, std::max(now - age, ages_.record_publication(id, now) + delay));
   }
 
   // Returns the history, with the root's checkpoint if the window may start there. HistoryKeeper keeps that before it
@@ -221,7 +239,7 @@ class FullStoreCollector {
   LogPoint log_end_;
   std::map<LeaseId, OpenLease> leases_;  // At `log_end_`, without the released ones.
   std::optional<std::string> next_manifest_etag_;
-  TimePoint next_manifest_time_;  // When `next_manifest_etag_` was first read.
+  TimePoint next_manifest_time_;  // At or after the write of `next_manifest_etag_`.
   CheckpointAges ages_;
   PurgeDeadlineTracker purge_deadlines_;
   GarbageCollector collector_;

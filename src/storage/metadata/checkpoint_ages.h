@@ -21,11 +21,10 @@ class CheckpointAges {
   uint64_t find_newest_checkpoint(const DatabaseHistory& history, Duration min_age);
   // Returns the ages to store in `root`, and forgets the checkpoints that it lacks.
   RecordedAges measure_ages(const Root& root);
-
- private:
   // Returns the earliest `latest_time` that has been recorded for `checkpoint_id`.
   TimePoint record_publication(uint64_t checkpoint_id, TimePoint latest_time);
 
+ private:
   std::map<uint64_t, TimePoint> publication_times_;  // Upper bounds, by checkpoint id.
 };
 
