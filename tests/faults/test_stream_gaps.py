@@ -104,6 +104,7 @@ def test_first_follower_with_tls_serves_the_stored_log(cluster):
     reader.read("TABLE.LIST", "AFTER", position, "WAIT", 5000)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_write_that_is_rejected_at_max_clients_changes_nothing(cluster):
     primary = cluster.start_primary(max_clients=10)

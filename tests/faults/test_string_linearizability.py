@@ -123,6 +123,7 @@ def test_strings_are_linearizable_across_a_failover(cluster, pytestconfig, fault
     check_counter([operation for operation in operations if operation.key == COUNTER])
 
 
+@pytest.mark.log_nodes
 def test_read_that_waits_for_its_proof_finds_a_table_that_was_renamed_to_the_string_table(cluster):
     primary = cluster.start_primary(use_proxies=True, checkpoint_interval="10s")
     follower = cluster.start_follower(use_proxies=True)

@@ -32,6 +32,7 @@ class DelayingHandler(GateRequestHandler):
         self.forward_request()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_repeated_claim_leaves_no_write_indeterminate(cluster):
     cluster.start_store("s3")
@@ -53,6 +54,7 @@ def test_repeated_claim_leaves_no_write_indeterminate(cluster):
     assert "INDETERMINATE" not in error_codes
 
 
+@pytest.mark.log_nodes
 @pytest.mark.page_store
 def test_switchover_on_a_slow_store_fails_no_write(cluster):
     primary, successor = cluster.start_primary(), cluster.start_follower(promotable=True)

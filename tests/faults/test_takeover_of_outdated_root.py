@@ -50,6 +50,7 @@ def start_late_sender(cluster, gate, update, history):
     return sender
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("write_count", [1, 40])
 @pytest.mark.parametrize("history", ["0s", "1d"])
 @pytest.mark.parametrize("update", ["claim", "retry"])

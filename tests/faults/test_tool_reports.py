@@ -24,6 +24,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.page_store
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("command", ["restore", "import"])
 def test_a_commit_whose_reply_was_lost_can_be_undone(cluster, tmp_path, command):
     primary = cluster.start_primary(use_proxies=True, create_history="1h")
@@ -52,6 +53,7 @@ def test_a_commit_whose_reply_was_lost_can_be_undone(cluster, tmp_path, command)
     assert "old" in run_successfully(cluster, "export", prefix="acme:", position=report.split()[-1])
 
 
+@pytest.mark.log_nodes
 def test_a_repeated_commit_can_be_undone(cluster, tmp_path):
     primary = cluster.start_primary(create_history="1h")
     client = primary.connect()
@@ -66,6 +68,7 @@ def test_a_repeated_commit_can_be_undone(cluster, tmp_path):
     assert read_tables(client, "acme:") == old_tables, report
 
 
+@pytest.mark.log_nodes
 def test_repeated_commits_print_the_position_of_the_first(cluster, tmp_path):
     primary = cluster.start_primary(create_history="1h", checkpoint_interval="50ms")
     client = primary.connect()
@@ -81,6 +84,7 @@ def test_repeated_commits_print_the_position_of_the_first(cluster, tmp_path):
     assert "at or before position" in run_successfully(cluster, "import", "--commit", *reports, replace=True)
 
 
+@pytest.mark.log_nodes
 def test_a_restore_into_an_empty_prefix_can_be_undone(cluster):
     client = cluster.start_primary(create_history="1h", checkpoint_interval="50ms").connect()
     tables = {b"acme:t": {b"key": b"value"}}
@@ -94,6 +98,7 @@ def test_a_restore_into_an_empty_prefix_can_be_undone(cluster):
     run_successfully(cluster, "inspect", verify=True)
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("arguments", [[], ["--prefix", "acme:"]])
 def test_a_tenant_at_its_stored_bytes_limit_does_not_block_a_restore(cluster, tmp_path, arguments):
     (tmp_path / "tenants").write_text("acme stored-bytes=10KiB\n")
@@ -131,6 +136,7 @@ def test_verification_names_each_damaged_segment_of_the_history(cluster, damages
     assert {finding["object"] for finding in report["damage"]} == missing_keys | corrupt_keys
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("report", ["--tables", "--checkpoints"])
 def test_a_collected_manifest_is_not_damage_but_a_lost_one_is(cluster, report):
     primary = cluster.start_primary(**SHORT_RETENTION)
@@ -159,6 +165,7 @@ def test_a_collected_manifest_is_not_damage_but_a_lost_one_is(cluster, report):
     assert run_command(cluster, "inspect", report).returncode == 3
 
 
+@pytest.mark.log_nodes
 def test_verification_reports_a_lost_pack_that_moves_into_the_history(cluster):
     primary = cluster.start_primary(checkpoint_interval="50ms")
     client = primary.connect()
@@ -205,6 +212,7 @@ def test_verification_does_not_report_interrupted_transfers_as_damage(cluster):
     assert (result.returncode, "damaged:" in result.stdout) == (1, False), result.stdout
 
 
+@pytest.mark.log_nodes
 def test_no_checkpoint_of_a_recovered_copy_is_shown_without_the_copied_tables(cluster):
     write_tables(cluster.start_primary(checkpoint_interval="50ms").connect(), {b"a": {}, b"b": {b"key": b"value"}})
     url = format_store_url(cluster.store_port) + "-copy"
@@ -265,6 +273,7 @@ def wait_until_nodes_are_stored(cluster, addresses):
     wait_until(are_all_nodes_stored, "the primary has stored the list of nodes")
 
 
+@pytest.mark.log_nodes
 def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     primary = cluster.start_primary()
     successor, follower = cluster.start_follower(promotable=True), cluster.start_follower()
@@ -281,6 +290,7 @@ def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     wait_until(lambda: read_node_states(cluster) == (0, states), "the cluster is healthy again")
 
 
+@pytest.mark.log_nodes
 def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
     primary = cluster.start_primary(checkpoint_interval="50ms")
     client = primary.connect()

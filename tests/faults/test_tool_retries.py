@@ -14,6 +14,7 @@ FAULTS = {
 }
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("cause", FAULTS)
 def test_tools_retry_a_few_times_and_then_name_the_cause(cluster, tmp_path, cause):
     primary = cluster.start_primary()

@@ -63,6 +63,7 @@ def wait_for_collection(cluster, primary):
         client.write("TABLE.DROP", "garbage")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("serial", "signal_number"), [(0, signal.SIGKILL), (5, signal.SIGKILL), (3, signal.SIGTERM)])
 def test_a_killed_import_leaves_nothing(cluster, tmp_path, input_path, serial, signal_number):
     client = cluster.start_primary(**SHORT_RETENTION).connect()
@@ -80,6 +81,7 @@ def test_a_killed_import_leaves_nothing(cluster, tmp_path, input_path, serial, s
     assert not list((tmp_path / "temp").iterdir())
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("command", ["import", "export"])
 def test_a_command_that_is_retrying_reports_the_interrupt(cluster, input_path, command):
     cluster.start_primary().kill()
@@ -90,6 +92,7 @@ def test_a_command_that_is_retrying_reports_the_interrupt(cluster, input_path, c
     assert process.log_path.read_text().endswith("error interrupted\n")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.sanitizer
 def test_a_slow_import_survives_collection_and_a_failover(cluster, input_path):
     primary = cluster.start_primary(**SHORT_RETENTION)
@@ -111,6 +114,7 @@ def test_a_slow_import_survives_collection_and_a_failover(cluster, input_path):
     wait_until(lambda: not list_imported_packs(cluster), "the dropped tables' packs are collected")
 
 
+@pytest.mark.log_nodes
 def test_an_import_that_outlives_its_lease_fails(cluster, input_path):
     client = cluster.start_primary(**SHORT_RETENTION).connect()
     stall_upload(cluster, 5)
@@ -126,6 +130,7 @@ def test_an_import_that_outlives_its_lease_fails(cluster, input_path):
     wait_until(lambda: not list_imported_packs(cluster), "the late packs are collected")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("change", ["none", "input", "abort", "torn journal"])
 def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
     primary = cluster.start_primary(**SHORT_RETENTION)
@@ -154,6 +159,7 @@ def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
     assert read_tables(primary.connect()) == expected_tables
 
 
+@pytest.mark.log_nodes
 def test_an_import_killed_during_its_first_upload_resumes_and_leaves_nothing(cluster, tmp_path):
     """That upload is the token, which an abandoned import would keep for its lease of an hour."""
     client = cluster.start_primary(**SHORT_RETENTION).connect()
@@ -204,6 +210,7 @@ def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_e
     assert read_tables(client) == {b"t": {b"key": b"later"}}
 
 
+@pytest.mark.log_nodes
 def test_store_faults_are_retried(cluster, tmp_path, input_path):
     cluster.start_primary()
     faults = [(fault, "PUT") for fault in ("status_507", "status_503", "lose_reply")]
@@ -218,6 +225,7 @@ def test_store_faults_are_retried(cluster, tmp_path, input_path):
     cluster.page_store.wait_for_injections(2)
 
 
+@pytest.mark.log_nodes
 def test_a_slow_export_is_consistent_despite_drops_collection_and_a_failover(cluster, tmp_path):
     primary = cluster.start_primary(**SHORT_RETENTION)
     successor = cluster.start_follower(promotable=True, **SHORT_RETENTION)
@@ -244,6 +252,7 @@ def test_a_slow_export_is_consistent_despite_drops_collection_and_a_failover(clu
     assert read_tables(client) == TABLES
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("file_format", ["csv", "jsonl"])
 def test_a_killed_export_never_looks_complete(cluster, tmp_path, file_format):
     write_tables(cluster.start_primary().connect(), generate_tables("t", [20_000], value_bytes=4))
@@ -266,6 +275,7 @@ def test_a_killed_export_never_looks_complete(cluster, tmp_path, file_format):
     assert [path.read_text() for path in directory.iterdir()] == ["the previous copy"]
 
 
+@pytest.mark.log_nodes
 def test_a_forgotten_commit_is_not_reported_as_failed(cluster, tmp_path):
     primary = cluster.start_primary()
     path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"imported"}})

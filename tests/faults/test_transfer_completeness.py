@@ -54,6 +54,7 @@ def assert_failure(process, expected_message):
     assert (process.returncode, expected_message in errors) == (1, True), errors
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("mode", ["wb", "ab"])
 @pytest.mark.parametrize("file_format", ["csv", "jsonl"])
 def test_a_redirected_export_that_ends_at_a_record_boundary_is_refused(
@@ -83,6 +84,7 @@ def test_a_redirected_export_that_ends_at_a_record_boundary_is_refused(
     assert path.read_text() == earlier_text + expected_text + "later"
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("output_path", ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"])
 def test_an_export_to_a_named_descriptor_appends_to_its_file(cluster, tmp_path, start_redirected, output_path):
     write_tables(cluster.start_primary().connect(), ONE_ROW)
@@ -93,12 +95,14 @@ def test_an_export_to_a_named_descriptor_appends_to_its_file(cluster, tmp_path, 
     assert path.read_text() == "earlier\n" + run_successfully(cluster, "export")
 
 
+@pytest.mark.log_nodes
 def test_an_import_reports_the_file_size_limit(cluster, tmp_path, start_redirected):
     cluster.start_primary()
     path = write_shuffled_file(tmp_path / "input", generate_tables("t", [200]))
     assert_failure(start_redirected("import", path, max_file_bytes=4096), "File too large")
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("path", ["-", "/dev/stdin"])
 def test_replace_stages_a_pipe_without_committing_it(cluster, path):
     client = cluster.start_primary().connect()
@@ -110,6 +114,7 @@ def test_replace_stages_a_pipe_without_committing_it(cluster, path):
     assert read_tables(client) == {b"t": {b"new": b"1"}}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("template", ['({}) | "$@"', '"$@" <({})'])
 def test_the_partial_output_of_a_failed_producer_is_not_committed(cluster, template):
     client = cluster.start_primary().connect()
@@ -121,6 +126,7 @@ def test_the_partial_output_of_a_failed_producer_is_not_committed(cluster, templ
     assert read_tables(client) == {b"t": {b"first": b"1"}}
 
 
+@pytest.mark.log_nodes
 def test_replace_commits_a_file_on_standard_input(cluster, tmp_path, start_redirected):
     client = cluster.start_primary().connect()
     client.write("TABLE.CREATE", "t")
@@ -129,6 +135,7 @@ def test_replace_commits_a_file_on_standard_input(cluster, tmp_path, start_redir
     assert read_tables(client) == ONE_ROW
 
 
+@pytest.mark.log_nodes
 def test_a_file_that_is_still_being_written_is_not_committed(cluster, tmp_path):
     client = cluster.start_primary().connect()
     write_tables(client, ONE_ROW)
@@ -153,6 +160,7 @@ def start_held_import(cluster, path, held_path_part):
     return importer, gate
 
 
+@pytest.mark.log_nodes
 def test_a_file_that_is_rotated_before_it_is_opened_is_not_committed(cluster, tmp_path):
     client = cluster.start_primary().connect()
     write_tables(client, ONE_ROW)
@@ -166,6 +174,7 @@ def test_a_file_that_is_rotated_before_it_is_opened_is_not_committed(cluster, tm
     assert "was modified during the import" in importer.read_log()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("is_appended", [False, True])
 @pytest.mark.parametrize("is_path_reused", [False, True])
 def test_a_file_that_is_unlinked_after_the_read_commits_only_unmodified(cluster, tmp_path, is_path_reused, is_appended):
@@ -185,6 +194,7 @@ def test_a_file_that_is_unlinked_after_the_read_commits_only_unmodified(cluster,
     assert (importer.wait_for_exit(), read_tables(client)) == expected
 
 
+@pytest.mark.log_nodes
 def test_the_file_count_can_exceed_the_descriptor_limit(cluster, tmp_path):
     client = cluster.start_primary().connect()
     paths = [tmp_path / f"{index}.csv" for index in range(600)]
@@ -216,6 +226,7 @@ def test_one_of_many_files_can_be_renamed_after_the_read(cluster, tmp_path, file
     assert len(read_tables(client).get(b"t", {})) == (0 if is_appended else len(paths))
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize("flags", [["--replace"], []])
 def test_a_commit_that_takes_effect_during_the_resumed_import_is_not_repeated(cluster, tmp_path, flags):
     client = cluster.start_primary().connect()
@@ -237,6 +248,7 @@ def test_a_commit_that_takes_effect_during_the_resumed_import_is_not_repeated(cl
     assert read_tables(client) == {b"t": {b"key": b"later"}}
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("flags", "expected_output"), [([], "imported 1 rows in 1 tables at "), (["--stage"], "1\n")])
 def test_an_import_killed_before_its_report_repeats_the_report(
     cluster, tmp_path, start_redirected, flags, expected_output
@@ -256,6 +268,7 @@ def test_an_import_killed_before_its_report_repeats_the_report(
     assert run_successfully(cluster, *arguments).startswith(expected_output)
 
 
+@pytest.mark.log_nodes
 def test_an_unwritable_standard_output_fails_only_a_staged_import(cluster, tmp_path, start_redirected):
     client = cluster.start_primary().connect()
     path = write_shuffled_file(tmp_path / "input", ONE_ROW)
@@ -267,6 +280,7 @@ def test_an_unwritable_standard_output_fails_only_a_staged_import(cluster, tmp_p
     assert (importer.returncode, read_tables(client)) == (0, ONE_ROW)
 
 
+@pytest.mark.log_nodes
 def test_a_repeated_commit_prints_no_counts_that_it_does_not_know(cluster, tmp_path):
     cluster.start_primary(**SHORT_RETENTION)
     run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", ONE_ROW), stage=True)
@@ -276,6 +290,7 @@ def test_a_repeated_commit_prints_no_counts_that_it_does_not_know(cluster, tmp_p
     assert run_successfully(cluster, "import", commit=1).startswith("imported the staged tables at ")
 
 
+@pytest.mark.log_nodes
 def test_abort_continues_after_a_committed_import(cluster, tmp_path):
     cluster.start_primary()
     for name in [b"a", b"b"]:
@@ -285,6 +300,7 @@ def test_abort_continues_after_a_committed_import(cluster, tmp_path):
     assert run_command(cluster, "import", commit=2).returncode == 1
 
 
+@pytest.mark.log_nodes
 def test_an_empty_assignment_does_not_consume_the_next_argument(cluster):
     write_tables(cluster.start_primary().connect(), ONE_ROW)
     result = run_command(cluster, "export", "--prefix=", "--format=csv")
@@ -292,6 +308,7 @@ def test_an_empty_assignment_does_not_consume_the_next_argument(cluster):
     assert "value" in run_successfully(cluster, "export", "--prefix", "")
 
 
+@pytest.mark.log_nodes
 def test_one_signal_ends_an_export_that_is_blocked_on_a_pipe(cluster, start_redirected):
     write_tables(cluster.start_primary().connect(), generate_tables("t", [2000]))
     exporter = start_redirected("export", stdout=subprocess.PIPE)
@@ -301,6 +318,7 @@ def test_one_signal_ends_an_export_that_is_blocked_on_a_pipe(cluster, start_redi
     assert_failure(exporter, "interrupted")
 
 
+@pytest.mark.log_nodes
 def test_one_signal_ends_an_import_of_a_fifo_without_a_writer(cluster, tmp_path):
     cluster.start_primary()
     os.mkfifo(tmp_path / "pipe")
@@ -310,6 +328,7 @@ def test_one_signal_ends_an_import_of_a_fifo_without_a_writer(cluster, tmp_path)
     assert "interrupted" in importer.read_log()
 
 
+@pytest.mark.log_nodes
 @pytest.mark.parametrize(("command", "redirection"), [("export", ">&-"), ("import", "<&-")])
 def test_a_closed_standard_stream_fails_the_transfer(cluster, command, redirection):
     write_tables(cluster.start_primary().connect(), ONE_ROW)
