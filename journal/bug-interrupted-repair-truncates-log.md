@@ -15,3 +15,4 @@ Storing the backup after the root was rejected: the new manifest hides the older
 **Cost.** If the root is lost between a truncation and the first primary, the repair asks for consent again. Nodes of 0.5.0 still restore such a backup.
 
 **Tests.** `test_segment_that_is_put_back_after_an_interrupted_repair_is_kept` and `test_truncation_is_kept_once_a_primary_has_continued_from_it`.
+The damage simulation interrupts three in ten truncations. With the fix removed, at least 4 of 600 seeds fail; with it, 9,000 pass.

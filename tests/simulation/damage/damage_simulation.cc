@@ -168,6 +168,31 @@ class DamageSimulation final : private DamageContext {
     co_return co_await wait_for_recovery(kRecoveryTimeout);
   }
 
+  LogNodeInfos describe_log_nodes() {
+    LogNodeInfos infos;
+    for (const SimulatedLogNode& node : cluster.get_log_nodes())
+      infos.emplace(node.address, LogNodeInfo{node.member->describe_member()});
+    return infos;
+  }
+
+  void put_lost_objects_back() {
+    for (const auto& [key, body] : std::exchange(lost_objects, {})) FSTORE_CHECK(get_bucket().put_object({key, body}));
+  }
+
+  // The PUT of the root fails. The operator puts the lost objects back and starts the nodes, so no write may be lost.
+  Task<> interrupt_repair(ObjectStore& store, repair::RepairPlan plan) {
+    record_rare_branch("objects put back after an interrupted repair");
+    repair::plan_generation(describe_log_nodes(), store, plan);
+    plan.root_etag = "\"outdated\"";
+    const Status status = co_await repair::apply_repair(store, std::move(plan), random.draw_seed());
+    FSTORE_CHECK(!status);
+    put_lost_objects_back();
+    start_nodes();
+    co_await sleep_for(kRepairDelay);
+    stop_nodes();
+    co_await sleep_until(store_faults.get_completion_time());
+  }
+
   Task<Status> repair_store() {
     stop_nodes();
     deleted_key_.clear();
@@ -183,15 +208,15 @@ class DamageSimulation final : private DamageContext {
     Result<repair::RepairPlan> plan = co_await repair::plan_repair(store);
     if ((!plan || !plan->state.missing_packs.empty()) && !lost_objects.empty()) {
       record_rare_branch("objects put back because no checkpoint is complete");
-      for (const auto& [key, body] : std::exchange(lost_objects, {}))
-        FSTORE_CHECK(get_bucket().put_object({key, body}));
+      put_lost_objects_back();
     } else {
+      if (plan && plan->truncates_log() && plan->root_state == repair::RootState::kIntact && random.draw_chance(0.3)) {
+        co_await interrupt_repair(store, std::move(*plan));
+        plan = co_await repair::plan_repair(store);
+      }
       FSTORE_CO_RETURN_IF_ERROR(plan);
       if (plan->problems.empty()) co_return make_error(ErrorCode::kUnavailable, "the repair finds no problem");
-      LogNodeInfos infos;
-      for (const SimulatedLogNode& node : cluster.get_log_nodes())
-        infos.emplace(node.address, LogNodeInfo{node.member->describe_member()});
-      repair::plan_generation(infos, store, *plan);
+      repair::plan_generation(describe_log_nodes(), store, *plan);
       spdlog::info("repair: {}", plan->problems.front());
       record_rare_branch(plan->may_lose_data() ? "repair discards writes" : "repair keeps all writes");
       if (plan->may_lose_data() && !lost_objects.empty()) ledger.allow_loss_after(plan->state.log.end_position);
