@@ -134,5 +134,7 @@ def test_copier_continues_after_a_successor_has_stored_a_lost_segment_again(clus
 
     writer = cluster.start_primary(**FAST_CHECKPOINTS).connect()
     position = writer.write_to_store("ROW.PUT", "orders", "2", "later")
-    Copier(cluster, standby).wait_for_position(position)
+    copier = Copier(cluster, standby)
+    copier.wait_for_position(position)
+    copier.process.stop()  # Otherwise it exits once the standby has a primary.
     assert read_tables(standby.start_primary().connect()) == {b"orders": {b"1": b"restored", b"2": b"later"}}
