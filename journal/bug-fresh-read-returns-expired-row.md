@@ -23,7 +23,8 @@ to log its time, and the read runs again at the next position. After `WAIT` it g
 **Cost.** Three replication messages have one more field. The first such read after a deadline waits for a commit, and a scan then runs twice. While the log cannot commit,
 these reads are refused for the expired rows. A get of a row without a deadline has one more comparison.
 
-**Limits.** A key can still expire between a client's `EXISTS` and its `INCR`, as in Redis.
+**Limits.** A key can still expire between a client's `EXISTS` and its `INCR`, as in Redis. A follower dates the primary's clock at the start of its probe, so that it never lags. With a round trip of 0.8 s, `ROW.TTL` was thus
+up to 0.4 s too low, and a `GET` shortly before the deadline waited for it. No row was hidden early.
 
 **Snapshots.** A second independent tester got a token 2.5 s after its deadline from `SNAPSHOT.BEGIN LATEST`, which reads no row. Refusing the overdue rows in the snapshot's later reads would fail most scans of a
 table whose rows keep expiring, and reader threads cannot use the memtable's earliest deadlines. So once the database has a log time, `SNAPSHOT.BEGIN` waits until that has reached the time of its `LATEST` or `MAXSTALE`.

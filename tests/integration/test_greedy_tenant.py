@@ -217,7 +217,7 @@ def test_every_command_at_its_limits(cluster, pytestconfig, role, memory_cache_m
     write_server = primary if role == "follower" else server
     ports = [server.port] * CONNECTION_COUNT + [primary.port] * (8 if role == "follower" else 0)
     seed, is_finished = pytestconfig.getoption("--seed"), threading.Event()
-    deadline = time.monotonic() + (120 if is_long else 12)
+    deadline = time.monotonic() + (60 if is_long else 12)
     with ThreadPoolExecutor(len(ports) + 2) as executor:
         reads = executor.submit(repeat_small_request, server, False, is_finished)
         writes = executor.submit(repeat_small_request, write_server, True, is_finished)
