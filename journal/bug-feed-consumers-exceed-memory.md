@@ -11,5 +11,7 @@ Each of the eight streams also kept a whole chunk of any size, and all could rea
 time reads a segment of over 5 MiB. A resume point every 8 MiB bounds what a repetition reads again.
 
 **Cost.** The same load peaks at 388 MiB (one run). A request that has waited may read its segment twice, and a segment of over 5 MiB takes one more GET.
+36 consumers at 12 records of a million rows each now peak at 767 MiB instead of 2,362, but need 35 s instead of 10, and repeat 19 refused requests instead of 3. With records of 60 MiB it is 39 s instead of 1, since evicted streams
+used to escape the rate limit. Reading ahead after a large segment doubled those times, so a stream does that only for a waiting request.
 
 **Test.** `test_consumers_that_wait_for_memory_keep_no_segments`.

@@ -214,17 +214,23 @@ Task<> HistoryStreams::run_from_catalog(Stream& stream, Root checkpoint_root) {
   co_await run_stream(stream, point.next_slot);
 }
 
+bool HistoryStreams::should_read_segment(const Stream& stream) const {
+  const ChangeWindow& window = stream.window;
+  if (window.get_end_position() >= stream.max_position ||
+      window.has_bytes_after(stream.last_needed_position, kDecodedAheadBytes)) {
+    return false;
+  }
+  if (window.get_end_position() < stream.last_needed_position || stream.waiter_count > 0) return true;
+  // A large chunk that no request waits for would evict one that a request is about to repeat.
+  return !stream.is_last_segment_large && get_window_bytes() + kDecodedAheadBytes <= kMaxWindowBytes;
+}
+
 Task<> HistoryStreams::run_stream(Stream& stream, LogSlot slot) {
   ChangeWindow& window = stream.window;
   Root root = *roots_.get_newest_root();
   std::optional<LogCursor> cursor;
   while (true) {
-    while (window.get_end_position() >= stream.max_position ||
-           window.has_bytes_after(stream.last_needed_position, kDecodedAheadBytes) ||
-           (window.get_end_position() > stream.last_needed_position &&
-            get_window_bytes() + kDecodedAheadBytes > kMaxWindowBytes)) {
-      co_await stream.demand.wait();
-    }
+    while (!should_read_segment(stream)) co_await stream.demand.wait();
     if (const std::shared_ptr<const Root> newest = roots_.get_newest_root(); newest->version != root.version) {
       root = *newest;
     }
@@ -266,6 +272,7 @@ void HistoryStreams::add_segment(Stream& stream, const Segment& segment, LogSlot
     limit_windows(stream);
   }
   stream.next_slot = next_slot;
+  stream.is_last_segment_large = segment.bytes->size() > kLargeSegmentBytes;
   if (next_slot.sequence % kSegmentsPerResumePoint == 0) add_resume_point(stream, next_slot);
   if (window.get_end_position() > stream.wakeup_position) {
     stream.wakeup_position = UINT64_MAX;

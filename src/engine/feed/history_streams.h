@@ -47,6 +47,7 @@ class HistoryStreams {
     ChangeWindow window;
     size_t unmarked_bytes = 0;         // Of the segments since its last resume point.
     std::optional<LogSlot> next_slot;  // Set once it has read a segment.
+    bool is_last_segment_large = false;
     RequestContext owner;
     TimePoint assignment_time;
     Position first_needed_position = UINT64_MAX;  // The changes up to it are skipped.
@@ -76,6 +77,7 @@ class HistoryStreams {
   // Empties the least recently used windows other than that of `kept_stream`, until all fit in their budget.
   void limit_windows(const Stream& kept_stream);
   Task<> run_from_catalog(Stream& stream, Root checkpoint_root);
+  [[nodiscard]] bool should_read_segment(const Stream& stream) const;
   Task<> run_stream(Stream& stream, LogSlot slot);
   void add_segment(Stream& stream, const Segment& segment, LogSlot slot, LogSlot next_slot);
   [[nodiscard]] ReadAheadOptions get_read_ahead_options(Stream& stream);
