@@ -15,4 +15,4 @@ Retries of a table with skipped rows do not count, so a purge of it still ends a
 
 **Not changed.** The log time keeps advancing while rows are skipped, at the cost of a few segments a second. Another node may have the page in a cache, and its rows must vanish on time.
 
-**Tests.** `SweepSkipsLostPagesAndReturnsToThem`, `SweepKeepsARowWhoseNewerVersionIsUnreadable`, `TimeoutAllowsASweepThatProgresses` and `TimeoutEndsTheWaitForASweepThatSkipsPages`.
+**Tests.** `SweepSkipsLostPagesAndReturnsToThem`, `SweepKeepsARowWhoseNewerVersionIsUnreadable`, `SweepKeepsItsOrdinaryRateAboveThatOfThePurge`, `SweepTakesTheHigherRateOfThePurge`, `TimeoutAllowsASweepThatProgresses` and `TimeoutEndsTheWaitForASweepThatSkipsPages`.

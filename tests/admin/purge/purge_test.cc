@@ -67,6 +67,17 @@ class PurgeTest : public ClusterFixture {
     wait_for_takeover(0);
     run_for(expiry_time - get_time() - 1s);
   }
+  // Returns the duration of the sweep of about 10 MB while a purge has `bytes_per_second`.
+  Duration measure_sweep(uint64_t bytes_per_second) {
+    restart_primary_before_expiry();
+    const PurgeRequest request{PurgeStep::kExpire, read_stored_root().checkpoint.id, {1}, bytes_per_second};
+    wait_for_value(tasks_.spawn(send_purge_request(&get_node(0), request)));
+    const ExpiryStatistics& statistics = get_engine(0).get_expiry_statistics();
+    EXPECT_TRUE(run_until([&] { return statistics.expired_row_count > 0; }));
+    const TimePoint start_time = get_time();
+    EXPECT_TRUE(run_until([&] { return statistics.expired_row_count == 2500; }));
+    return get_time() - start_time;
+  }
 
   purge::RewriteOptions purge_options_;
   std::optional<MemoryObjectStore> store_;
@@ -148,6 +159,10 @@ TEST_F(PurgeTest, TimeoutAllowsASweepThatProgresses) {
   EXPECT_THAT(wait_for_deletions(wait_for_value(rewrite)).keys, IsEmpty());
   EXPECT_THAT(find_marked_keys(), IsEmpty());
 }
+
+TEST_F(PurgeTest, SweepKeepsItsOrdinaryRateAboveThatOfThePurge) { EXPECT_GT(measure_sweep(kMiB), 600ms); }
+
+TEST_F(PurgeTest, SweepTakesTheHigherRateOfThePurge) { EXPECT_LT(measure_sweep(1024 * kMiB), 600ms); }
 
 TEST_F(PurgeTest, TimeoutEndsTheWaitForASweepThatSkipsPages) {
   restart_primary_before_expiry();
