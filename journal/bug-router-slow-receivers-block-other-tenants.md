@@ -17,6 +17,9 @@ Others use a reserve of half the limit, and so do medium connections. Each is ch
 
 **Cost.** None below 64 KiB for a connection. The bound of twice the limit is unchanged.
 
-**Limit.** The size of a reply is unknown until its end, so each further slow receiver takes a medium amount first. About six with 45 MiB on one thread therefore delay the medium requests of their own tenant.
+**The size of a reply.** RESP does not announce it, so each further slow receiver first took a medium amount, and six of them on one thread delayed the medium requests of their own tenant. A node now sends
+the size of a reply of 1 MiB or more in the frame `kReplySize`. Discarding such beginnings, as a node does, would have repeated the reads.
+
+**Limit.** Each slow receiver still holds its first windows, so by calculation about a hundred on one thread fill the reserve.
 
 **Tests.** `SlowReceiversDoNotDelay*`, `TenantsTakeTurnsAtExceedingTheReserve` and `ReserveOfManyTenantsCausesNoEviction` in tests/router/session/memory_test.cc.

@@ -13,3 +13,11 @@
 **Since then** the router logs each user in on every node in advance, so only a node that has just started is affected. Letting a link's login wait for room in the queue of hashes was considered
 and dropped: writes that wait for over `--write-timeout` become `INDETERMINATE`, which is worse than the present `UNAVAILABLE`. Passing verified digests from the primary to its followers would
 remove the wait, but lets anyone with the `replicate` right test guesses at the speed of SHA-256.
+
+| A ticket that the router keeps from a node which has verified the password | Verdict |
+| --- | --- |
+| An HMAC under the stored digest | Whoever has the users file could forge one, without any password. Not built. |
+| The block of 1 KiB that scrypt passes to its last PBKDF2 step | A new node could check it in microseconds, and forging one needs a preimage. But OpenSSL does not expose that block, so fstore would need its own scrypt. Not built. |
+| The output of scrypt, if the file stored only a hash of that | It changes the users file, and each password would have to be set again. Not built. |
+
+Generated passwords, which are the default, need no such hash.

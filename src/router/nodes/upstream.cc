@@ -149,7 +149,10 @@ void Upstream::receive_frame(const Frame& frame) {
     flush_output();
     // A stream that transmits a large request is not stalled.
     if (!attempts_.empty() && !is_timed(attempts_.front())) start_time_ = now;
+  } else if (frame.type == FrameType::kReplySize) {
+    announced_bytes_ = std::min<uint64_t>(frame.number, kMaxBufferedReplyBytes);
   } else if (frame.type == FrameType::kData) {
+    announced_bytes_ -= std::min(announced_bytes_, frame.bytes.size());
     const TimePoint due_time = attempts_.empty() ? now : attempts_.front().send_time + node_.round_trip_time;
     if (now - std::max(std::exchange(receive_time_, now), due_time) > kMaxTransitDelay) gap_end_time_ = now;
     if (!window_.try_receive_bytes(frame.bytes.size()) || !receive_replies(frame.bytes, completed_reply)) {

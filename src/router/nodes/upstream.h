@@ -74,6 +74,8 @@ class Upstream {
     return receive_time_ - std::max(attempt.send_time + node_.round_trip_time, wait_end_time_);
   }
   [[nodiscard]] size_t get_buffered_bytes() const { return output_.size() + incomplete_reply_.size(); }
+  // What the node has still to send of a large reply. 0 from a node of 0.5.0.
+  [[nodiscard]] size_t get_announced_bytes() const { return announced_bytes_; }
   // What has arrived of the reply to the first attempt.
   [[nodiscard]] std::string_view get_incomplete_reply() const { return incomplete_reply_; }
   // The number of bytes of all attempts so far. The node cannot have received those after get_transmitted_offset().
@@ -135,6 +137,7 @@ class Upstream {
   TimePoint wait_end_time_ = kDistantPast;
   ReceiveWindow window_;
   size_t send_credit_bytes_ = kInitialWindowBytes;
+  size_t announced_bytes_ = 0;
   // These count the stream's bytes, of all its owners:
   uint64_t sent_bytes_ = 0;
   uint64_t bind_offset_ = 0;

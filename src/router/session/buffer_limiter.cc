@@ -56,7 +56,7 @@ bool BufferLimiter::fits_in_share(const Client& client) const {
   const size_t total_bytes = byte_count_ + window_bytes_ - first.charged_bytes_ + added_bytes;
   const size_t tenant_bytes = tenant_bytes_.at(client.charged_tenant_) + added_bytes -
                               (first.charged_tenant_ == client.charged_tenant_ ? first.charged_bytes_ : 0);
-  const bool is_medium = client.byte_count_ <= limit_bytes_ / kMediumDivisor;
+  const bool is_medium = client.byte_count_ + client.announced_bytes <= limit_bytes_ / kMediumDivisor;
   return total_bytes + tenant_bytes / (is_medium ? kMediumTenantBytesPerFreeByte : kTenantBytesPerFreeByte) <=
          limit_bytes_ + limit_bytes_ / 2;
 }

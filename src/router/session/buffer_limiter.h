@@ -33,8 +33,9 @@ class BufferLimiter {
     virtual void evict_client() = 0;
 
     ListHook limiter_hook;
-    uint64_t tenant_hash = 0;  // Of its latest request. That tenant is charged for all its bytes.
-    size_t start_bytes = 0;    // What its next request adds at once, if that waits for can_grow().
+    uint64_t tenant_hash = 0;    // Of its latest request. That tenant is charged for all its bytes.
+    size_t start_bytes = 0;      // What its next request adds at once, if that waits for can_grow().
+    size_t announced_bytes = 0;  // What it is known to need for the rest of a reply.
 
    private:
     friend class BufferLimiter;

@@ -195,7 +195,11 @@ bool ClientSession::needs_input() const {
 
 void ClientSession::update_flow_control() {
   size_t upstream_bytes = 0;
-  dispatcher_.visit_upstreams([&](const Upstream& upstream) { upstream_bytes += upstream.get_buffered_bytes(); });
+  announced_bytes = 0;
+  dispatcher_.visit_upstreams([&](const Upstream& upstream) {
+    upstream_bytes += upstream.get_buffered_bytes();
+    announced_bytes = std::max(announced_bytes, upstream.get_announced_bytes());
+  });
   const size_t pipeline_bytes = pipeline.get_memory_bytes() + upstream_bytes;
   const uint64_t first_sequence = pipeline.get_first_sequence();
   // If each client passed on its turn with a backlog, their backlogs would add up without a bound.

@@ -45,6 +45,7 @@ enum class FrameType : uint8_t {
   kClientHost,    // From the router. `bytes` are the IP address of the stream's client, until the next kRebind.
   kKill,          // From the node. CLIENT KILL has matched the RoutedClientId `number` with the user `bytes`.
   kProgress,      // From the router, while it withholds the window. The stream's client has received `number` bytes.
+  kReplySize,     // From the node, ahead of a large reply. The stream has `number` more bytes to send.
 };
 
 enum class LogoutReason : uint8_t { kRejected, kRevoked, kUnverified };

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxBulkOutputBytes = 128 * kKiB;
 constexpr size_t kMaxSmallReplyBytes = 16 * kKiB;
 constexpr size_t kMaxOutputBytes = kMiB;
+constexpr size_t kMinAnnouncedBytes = kMiB;
 // A stream costs a node about as much memory as a connection, but no descriptor.
 constexpr size_t kMaxSessionCount = 256 * 1024;
 constexpr size_t kMaxHandleCount = 256 * 1024;
@@ -245,11 +246,16 @@ void LinkSession::synchronize_stream(Stream& stream) {
   Session& session = stream.session;
   if (is_draining_ && !session.has_incomplete_request()) session.close_input();
   if (const std::string_view output = session.get_output(); !output.empty()) {
+    if (session.get_output_bytes() >= stream.announced_bytes + kMinAnnouncedBytes) {
+      stream.announced_bytes = session.get_output_bytes();
+      send_frame({FrameType::kReplySize, stream.id, stream.announced_bytes});
+    }
     const bool has_room =
         output_.size() < (output.size() <= kMaxSmallReplyBytes ? kMaxOutputBytes : kMaxBulkOutputBytes);
     const std::string_view bytes = output.substr(0, has_room ? std::min(stream.send_credit_bytes, kMaxFrameBytes) : 0);
     if (!bytes.empty()) send_frame({.type = FrameType::kData, .id = stream.id, .bytes = bytes});
     stream.send_credit_bytes -= bytes.size();
+    stream.announced_bytes -= std::min(stream.announced_bytes, bytes.size());
     stream.record_progress(bytes.size());
     session.consume_output(bytes.size());
     if (stream.send_credit_bytes == 0) session.record_blocked_send();

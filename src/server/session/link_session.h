@@ -61,6 +61,7 @@ class LinkSession {
     bool is_closed = false;
     bool is_in_batch = false;
     size_t send_credit_bytes = kInitialWindowBytes;
+    size_t announced_bytes = 0;  // The unsent part of the last kReplySize.
     ReceiveWindow window;
     uint64_t passed_bytes = 0;  // To the session.
     std::string held_input;     // The session cannot receive it yet.

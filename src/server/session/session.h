@@ -55,6 +55,8 @@ class Session {
 
   // The next contiguous reply bytes; empty if there are none.
   [[nodiscard]] std::string_view get_output() const { return replies_.get_front(); }
+  // Of all replies that are not consumed yet.
+  [[nodiscard]] size_t get_output_bytes() const { return replies_.get_byte_count(); }
   // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
   void consume_output(size_t byte_count);
   // The client has received bytes, from the node or from its router.

@@ -92,7 +92,7 @@ TEST_F(RouterMemoryTest, SlowReceiversDoNotDelayOtherTenants) {
 
 TEST_F(RouterMemoryTest, SlowReceiversDoNotDelayMediumReadsOfTheirTenant) {
   std::vector<std::shared_ptr<Peer>> slow_clients;
-  while (slow_clients.size() < 5) slow_clients.push_back(start_slow_read("slow:t", large_reply_));
+  while (slow_clients.size() < 16) slow_clients.push_back(start_slow_read("slow:t", large_reply_));
   expect_prompt_read("slow:t", kMiB);
 }
 

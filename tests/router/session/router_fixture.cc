@@ -95,6 +95,9 @@ struct FakeNode::Link {
 
     void receive_bytes(std::string_view bytes) override {
       unsent += bytes;
+      if (const size_t byte_count = unsent.size() + connection.peer->get_unsent_bytes(); byte_count >= kMiB) {
+        send_frame(socket, {FrameType::kReplySize, id, byte_count});
+      }
       while (const size_t byte_count = std::min({unsent.size(), credit_bytes, kMaxFrameBytes})) {
         send_frame(socket, {FrameType::kData, id, 0, std::string_view(unsent).substr(0, byte_count)});
         unsent.erase(0, byte_count);

@@ -175,6 +175,16 @@ TEST_F(LinkSessionTest, WritesAreChargedToTheRoutedClientOnAnyStream) {
   EXPECT_THAT(node.writer_ids, ElementsAre(loader, other, loader));
 }
 
+TEST_F(LinkSessionTest, LargeReplyIsAnnouncedOnce) {
+  put_row("large", std::string(2 * kMiB, 'v'));
+  open_link();
+  send_frames({make_open(1), make_data(1, "ROW.GET t large AFTER 0\r\n")});
+  run_for(100ms);
+  send_frames({{FrameType::kWindow, 1, kMaxWindowBytes}});
+  EXPECT_THAT(replies[1], EndsWith("v\r\n"));
+  EXPECT_THAT(notices, ElementsAre(Notice(FrameType::kReplySize, 1, replies[1].size())));
+}
+
 TEST_F(LinkSessionTest, DrainAnswersTheReceivedRequestsAndReportsWhatItHasExecuted) {
   open_link();
   constexpr std::string_view kRead = "ROW.GET t a AFTER 2\r\n";
