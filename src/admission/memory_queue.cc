@@ -94,6 +94,13 @@ void MemoryQueue::reassign_bytes(size_t byte_count, uint64_t old_client, uint64_
   grant_to_waiters();
 }
 
+bool MemoryQueue::has_waiters_of_several_tenants() {
+  const MutexLock lock(mutex_);
+  const auto has_waiter = [](const WaitingTenant& tenant) { return !tenant.waiters.empty(); };
+  const auto first = std::ranges::find_if(waiting_tenants_, has_waiter);
+  return first != waiting_tenants_.end() && std::any_of(std::next(first), waiting_tenants_.end(), has_waiter);
+}
+
 bool MemoryQueue::try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> owner) {
   if (!owner && used_bytes_ + byte_count > limit_bytes_) return false;
   const auto [client, tenant] = owner.value_or(MemoryOwner());

@@ -49,6 +49,7 @@ class MemoryQueue {
   [[nodiscard]] size_t get_max_medium_bytes() const { return limit_bytes_ / kMediumDivisor; }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_waiters() const { return waiter_count_.load(std::memory_order_relaxed) > 0; }
+  [[nodiscard]] bool has_waiters_of_several_tenants();
   // Requests wait only while this is true.
   [[nodiscard]] bool is_exceeded() const { return !is_exceeded_by({kNoClient}); }
   [[nodiscard]] bool is_exceeded_by(MemoryOwner owner) const {

@@ -97,10 +97,23 @@ void BufferLimiter::grant_shares(TimePoint now) {
   }
 }
 
+bool BufferLimiter::has_waiters_of_several_tenants() const {
+  const Client* waiter = nullptr;
+  for (const Client& client : large_clients_) {
+    if (can_grow(client)) continue;
+    if (waiter != nullptr && waiter->charged_tenant_ != client.charged_tenant_) return true;
+    waiter = &client;
+  }
+  return false;
+}
+
 void BufferLimiter::reclaim_memory(TimePoint now) {
+  // Only its turn shows whether a blocked sender is stalled. Other tenants wait for that only to save written values.
+  const bool delays_other_tenants = has_waiters_of_several_tenants();
   for (auto entry = large_clients_.begin(); entry != large_clients_.end() && is_exceeded();) {
     Client& client = *entry++;
-    if (client.transferred_bytes_ >= kMinProgressBytes || client.report_blocked_sender()) {
+    if (client.transferred_bytes_ >= kMinProgressBytes ||
+        ((!delays_other_tenants || client.has_written_values()) && client.report_blocked_sender())) {
       client.transferred_bytes_ = 0;
       client.progress_time_ = now;
     }

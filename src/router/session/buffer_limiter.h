@@ -69,6 +69,7 @@ class BufferLimiter {
 
   [[nodiscard]] bool has_turn(const Client& client) const { return &client == &large_clients_.front(); }
   [[nodiscard]] bool fits_in_share(const Client& client) const;
+  [[nodiscard]] bool has_waiters_of_several_tenants() const;
   // Charges the tenant of `client`, and grants or revokes its share.
   void update_share(Client& client);
   void set_charge(Client& client, size_t byte_count, bool has_share);

@@ -175,9 +175,13 @@ MemoryUsage Session::get_memory_usage() const {
 }
 
 bool Session::is_waiting_for_client() const {
-  // A client that sends its whole pipeline first receives nothing while the node does not take its input.
-  return !is_growing_input_ &&
-         (replies_.get_byte_count() > 0 || (blocker_ == Blocker::kNone && !executor_.has_pending_writes()));
+  if (!is_growing_input_) {
+    return replies_.get_byte_count() > 0 || (blocker_ == Blocker::kNone && !executor_.has_pending_writes());
+  }
+  // A client that sends its whole pipeline first receives nothing while the node does not take its input. Only its turn
+  // shows whether it is stalled instead, and other tenants wait for that only if closing it would lose values.
+  return replies_.get_byte_count() > 0 && !replies_.has_old_values() &&
+         worker_.reads.memory->get_queue().has_waiters_of_several_tenants();
 }
 
 void Session::release_backlog_memory(TimePoint now) {

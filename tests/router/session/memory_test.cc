@@ -160,6 +160,21 @@ TEST_F(RouterMemoryTest, ClientsThatSendAWholePipelineBeforeTheyReadAllFinish) {
   for (const auto& client : clients) EXPECT_EQ(client->input.size(), kWriteCount * value_reply.size());
 }
 
+TEST_F(RouterMemoryTest, StalledSendersOfManyTenantsAreEvictedTogether) {
+  std::string requests;
+  while (requests.size() < 2 * kMiB) client::append_command(requests, {"ECHO", std::string(100'000, 'v')});
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 20) {
+    clients.push_back(
+        start_slow_read(fmt::format("shop{}:t", clients.size()), make_row_reply(10, std::string(kMiB, 'v'))));
+  }
+  for (const auto& client : clients) client->send_bytes(requests);
+  run_for(0s);
+  ASSERT_TRUE(get_context().buffers.is_exceeded());
+  run_for(6s);
+  EXPECT_GE(get_context().counters.evicted_clients.get_value(), 5);
+}
+
 TEST_F(RouterMemoryTest, StalledReceiversOfWrittenValuesAreEvicted) {
   std::vector<std::shared_ptr<Peer>> clients;
   while (clients.size() < 200) {

@@ -129,7 +129,7 @@ TEST_F(SessionMemory, LargeInputStaysInTheSocketUntilItsTurn) {
   EXPECT_TRUE(node.writes[0].transaction.at(0).value == large_value);
 }
 
-TEST_F(SessionMemory, ClientWhoseInputWaitsForMemoryIsNotStalled) {
+TEST_F(SessionMemory, ClientWhoseInputWaitsForMemoryIsNotStalledUnlessAnotherTenantWaits) {
   put_row("b", large_value);
   send_bytes("ROW.GET t b\r\n");
   database.pages.scheduler.run_for(1s);
@@ -142,6 +142,13 @@ TEST_F(SessionMemory, ClientWhoseInputWaitsForMemoryIsNotStalled) {
   const std::string request = encode_put(large_value);
   EXPECT_THAT(send_while_receiving(request), testing::Not(IsEmpty()));
   EXPECT_FALSE(session->is_waiting_for_client());
+
+  const auto wait_for_memory = [](MemoryReservation memory) -> Task<> {
+    co_await memory.wait_to_grow(kLimitBytes, {100, get_tenant_id("other")}, get_current_time(), kNoDeadline);
+  };
+  TaskGroup tasks;
+  tasks.spawn(wait_for_memory(MemoryReservation(worker->reads.memory)));
+  EXPECT_TRUE(session->is_waiting_for_client());
 }
 
 TEST_F(SessionMemory, LargeRequestsDoNotWaitForAnotherTenant) {
