@@ -14,6 +14,8 @@
 
 **Cost.** After an exit, a takeover waits up to 0.3 s for a listed node that does not answer, and for the failover timeout if none does. After a store outage that only the primary does not recover from, the takeover comes up to 8 s later, or 28 s for a checkpoint. A busy primary on log nodes reads about one more object a second.
 
-**What remains.** With no third node, reset connections still look like an exit. [An outage that ends before the first trial](bug-short-outage-deposes-primary.md) was fixed later.
+**What remains.** With no third node, reset connections still look like an exit (an expected failure shows it). These options were only reasoned about. Waiting for the log to advance or for a veto would add up to a failover timeout to every crash in a cluster of two,
+whose failover has to take under 1 s. A veto that the primary writes when it loses the stream needs it to notice that, which a firewall that rejects only the follower's packets prevents. The log nodes could report whether the primary's connection is open, but only clusters with them would gain.
+The takeover loses no write. [An outage that ends before the first trial](bug-short-outage-deposes-primary.md) was fixed later.
 
 **Tests.** `tests/faults/test_failure_detection.py`, `RoleMachineTest`, and in `QuorumLogTest`, `PartitionedFollowerDoesNotDeposeAPrimaryWhoseUploadIsSlow` and `FullStoreWithRoomForTrialsCausesNoTakeover`.

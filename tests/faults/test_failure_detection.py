@@ -54,6 +54,18 @@ def test_follower_whose_connections_are_reset_does_not_take_over(cluster):
     assert_term_lasts(cluster, 5)
 
 
+@pytest.mark.xfail(reason="without a third node, a refused connection cannot be told from an exit in time")
+def test_only_follower_whose_connections_are_reset_does_not_depose_a_busy_primary(cluster):
+    primary = cluster.start_primary(use_proxies=True)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    cluster.start_follower(promotable=True, failover_timeout="2s")
+    primary.wait_for_info(connected_followers=1)
+    primary.peer_proxy.refuse_new_connections()
+    primary.peer_proxy.close_connections(primary.peer_proxy.list_connections())
+    assert_term_lasts(cluster, 3, lambda: client.write("ROW.PUT", "orders", "1001", "paid"))
+
+
 def test_slow_upload_does_not_defeat_the_veto(cluster):
     cluster.uses_log_nodes = True
     primary = cluster.start_primary(use_proxies=True)

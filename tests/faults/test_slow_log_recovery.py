@@ -85,9 +85,9 @@ def test_candidate_that_receives_a_large_batch_is_not_replaced(cluster):
 
 @pytest.mark.page_store
 def test_first_candidate_recovers_a_long_log(cluster, pytestconfig):
-    """With --long it is 1 GiB, and the time and the memory count too."""
+    """With --long it is almost the 1 GiB at which writes stop, and the time and the memory count too."""
     is_long = pytestconfig.getoption("--long")
-    row_count, bytes_per_second = (1024, 40_000_000) if is_long else (48, 6_000_000)
+    row_count, bytes_per_second = (960, 40_000_000) if is_long else (48, 6_000_000)
     options = {"memory_cache": "8GiB" if is_long else "512MiB", "checkpoint_interval": "1s"}
     cluster.start_store("s3")
     primary, links = start_database(cluster, **options)
