@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
-from harness.client import Argument, Client, ErrorReply, encode_command, get_error_code
+from harness.client import Client, ErrorReply, encode_command, get_error_code
 from harness.cluster import Cluster, Node, format_options
 from harness.process import build_environment
 from harness.store import format_store_url
@@ -238,17 +238,6 @@ def wait_for_merges(client: Client) -> None:
         return bool(info["merge_pending_bytes"] == 0 and info["checkpoint_position"] == info["applied_position"])
 
     wait_until(are_merges_finished, "the primary has merged all runs")
-
-
-def call_with_timeout(client: Client, timeout_s: float, *arguments: Argument) -> tuple[Any, float]:
-    """Returns the reply, or "no reply" after `timeout_s`, and the duration in seconds."""
-    client.socket.settimeout(timeout_s)
-    start_time = time.monotonic()
-    try:
-        reply = client.call(*arguments)
-    except TimeoutError:
-        reply = "no reply"
-    return reply, time.monotonic() - start_time
 
 
 @contextmanager

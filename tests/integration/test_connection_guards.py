@@ -69,12 +69,12 @@ def test_only_users_with_an_operator_right_exceed_max_clients(secure):
     def call_commands(user, *commands):
         return node.connect().call_pipelined([["AUTH", user, get_password(user)], *commands])[-1]
 
-    def is_user_rejected():
-        return "max number of clients" in str(call_commands("shop1"))
+    def is_rejected(user, *commands):
+        return "max number of clients" in str(call_commands(user, *commands))
 
-    wait_until(is_user_rejected, "clients hold all connections")
+    wait_until(lambda: is_rejected("shop1"), "clients hold all connections")
     wait_until(lambda: not get_error_code(call_commands("admin", ["INFO"], ["IDENTIFY"])), "a tool is admitted")
-    assert "max number of clients" in call_commands("admin", ["INFO"], ["PING"]).text
+    wait_until(lambda: is_rejected("admin", ["INFO"], ["PING"]), "an operator's client is rejected")
     assert "max number of clients" in node.connect().call("TOPOLOGY").text
 
 

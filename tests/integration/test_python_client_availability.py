@@ -140,7 +140,7 @@ def test_unsent_writes_leave_a_paused_primary(cluster):
 
 def test_write_in_transit_at_the_exit_of_a_stopped_primary_is_refused(cluster):
     primary, follower = cluster.start_primary(use_proxies=True), cluster.start_follower(promotable=True)
-    session = fstore.Client(follower.address).create_session()
+    session = fstore.Client(follower.address, retry_timeout=TIMEOUT_S).create_session()
     session.create_tables("t")
     primary.peer_proxy.block(Direction.REQUESTS)
     with ThreadPoolExecutor() as executor:
@@ -155,7 +155,8 @@ def test_write_in_transit_at_the_exit_of_a_stopped_router_is_refused(cluster):
     cluster.start_primary()
     router = start_router(cluster)
     proxy = cluster.start_proxy(router.port)
-    with fstore.Client(format_address(proxy.port), retry_timeout=0) as client, ThreadPoolExecutor() as executor:
+    client = fstore.Client(format_address(proxy.port), read_timeout=TIMEOUT_S, retry_timeout=0)
+    with client, ThreadPoolExecutor() as executor:
         session = client.create_session()
         session.create_tables("t")
         proxy.block(Direction.REQUESTS)
