@@ -13,7 +13,7 @@ worked off its backlog. As on a node, the router stops reading ahead once that c
 **Regression.** An independent tester (a model) of this fix stalled such a connection for each of 32 tenants. The node closed one every 5 s, and refused another tenant's writes of 4 MiB for over 30 s. Only taking a client's input
 shows whether it is blocked or stalled. So the exception now applies only to a connection with a write's values, or while all waiting requests belong to one tenant. Pipelines of reads can thus still be closed if several tenants exhaust the memory at once.
 
-**Cost.** Such clients that are really stalled are closed one after the other as they get their turn, not all after 5 s. The old values of blocked senders keep their memory, so other
+**Cost.** Such clients that are really stalled are closed one after the other as they get their turn, not all after 5 s. With 16 of one tenant, that tenant's read of 8 MiB was refused after 30 s. The old values of blocked senders keep their memory, so other
 writes of their tenant that return values wait, and can get `UNAVAILABLE`. The tester's case took 66 s on a node and 25 s through a router, on a busy machine.
 
 **Tests.** `ClientsThatSendAWholePipelineBeforeTheyReadAllFinish`, `StalledSendersOfManyTenantsAreEvictedTogether` and `SessionMemory.ClientWhoseInputWaitsForMemory*`.

@@ -23,3 +23,5 @@ the size of a reply of 1 MiB or more in the frame `kReplySize`. Discarding such 
 **Limit.** Each slow receiver still holds its first windows, so by calculation about a hundred on one thread fill the reserve.
 
 **Tests.** `SlowReceiversDoNotDelay*`, `TenantsTakeTurnsAtExceedingTheReserve` and `ReserveOfManyTenantsCausesNoEviction` in tests/router/session/memory_test.cc.
+
+**Open.** Each further tenant takes a part of the remaining reserve. An independent tester (a model) stalled clients of 24 tenants at once, which delayed another's request of 1 MiB by up to 20 s, as before the fix.
