@@ -19,6 +19,9 @@ A segment that ends within its slot is still stored only with proof of the end.
 **Measured** once on a loaded machine, with the page store's profile `s3` and three promotable followers: 961 MiB of unstored log on links of 40 MB/s, which need 25 s, were recovered in 41 s and in the first candidate's term.
 Its peak memory rose from 1,135 to 1,349 MiB. An ordinary failover took 0.31 to 0.42 s in three runs, against 0.38 to 0.41 s before.
 
+`test_first_candidate_recovers_a_long_log --long` repeats that with 960 MiB, since writes stop just below 1 GiB. In two runs at a load average of about 100 on 32 cores, the first candidate needed 38.4 and 37.3 s, where one link needs 25.2 s.
+Its peak memory rose by 120 and 112 MiB from 1,325.
+
 **Cost.** A hung disk on the first member delays a takeover by 100 ms. A batch that is much larger than those before it can still be sent by all three members.
 
 **Tests.** `tests/cluster/node/generation_recovery_test.cc`, `tests/faults/test_slow_log_recovery.py`, and `QuorumClientTest.NoBatchIsReturnedWhileThePrimaryCanConfirmItsTerm`.

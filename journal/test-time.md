@@ -23,3 +23,17 @@ Not done:
 
 With a warm compiler cache, all stages take 7.7 minutes on 30 cores, and the `release` stage alone 14 minutes on two. The
 other stages have not run on two cores.
+
+## Fault tests with log nodes
+
+The stage `log-nodes` had 27 tests. 643 further fault tests that use the fixture `cluster` were run with `--log-nodes`. About 370 are now marked, and each passed twice.
+The second run used a build whose followers cannot prove their freshness without a primary, which exposed three tests that passed only if the last write happened to be stored. The marked tests add about 13 CPU-minutes, and the 17 on MinIO 3.
+
+| Not marked | Tests |
+| --- | --- |
+| They fail, or a case of the same function does. Most count segments, expect an outage of the store to stop writes, or refuse the backup of the root that `fstore log` waits for. Not all were examined. | 113 |
+| The option has no effect, since they start their primary in another way | 67 |
+| They aim faults at segments of the store's log | 55 |
+| Expected failures, and functions whose cases were not all run | 35 |
+
+One failure was [a lost write](bug-deposed-primary-acknowledges-lost-write.md). Another shows that a primary does not move its writes to the log nodes while reads of the root take over 1 s, which was not fixed.

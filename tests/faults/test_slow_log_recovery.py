@@ -93,13 +93,19 @@ def test_first_candidate_recovers_a_long_log(cluster, pytestconfig):
     primary, links = start_database(cluster, **options)
     followers = [cluster.start_follower(promotable=True, **options) for _ in range(3)]
     primary.wait_for_info(connected_followers=3)
+    tables = [f"shop{index}:images" for index in range(16)]  # One tenant could not fill the overlay.
+    followers[0].wait_for_checkpoint(primary.connect().write("TABLE.CREATE", *tables))
+
+    def count_rows(node):
+        return sum(len(node.connect().read_latest("ROW.SCAN", table, "KEYSONLY")) for table in tables)
+
     # The followers could otherwise replace the primary while it is filling the log.
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"]})
     client, value = primary.connect(), os.urandom(MIB)
     for index in range(row_count):
-        client.write("ROW.PUT", "t", index, value)
+        client.write("ROW.PUT", tables[index % len(tables)], index, value)
     for follower in followers:
-        assert len(list_keys(follower)) == row_count
+        assert count_rows(follower) == row_count
     for link in links:
         link.limit_replies(bytes_per_second)
     initial_bytes = max(follower.get_resident_bytes() for follower in followers)
@@ -113,10 +119,10 @@ def test_first_candidate_recovers_a_long_log(cluster, pytestconfig):
     duration_s, link_time_s = time.monotonic() - start_time, row_count * MIB / bytes_per_second
     added_bytes = successor.get_peak_resident_bytes() - initial_bytes
     print(f"{duration_s:.1f} s, link {link_time_s:.1f} s, {initial_bytes >> 20} + {added_bytes >> 20} MiB")
-    successor.connect().write("ROW.PUT", "t", "later", "")
+    successor.connect().write("ROW.PUT", tables[0], "later", "")
     for follower in followers:
         assert "takeover from a stalled primary" not in follower.read_log()
-        assert len(list_keys(follower)) == row_count + 1
+        assert count_rows(follower) == row_count + 1
     if is_long:
         assert successor.has_info(term=2)
         assert duration_s <= 2 * link_time_s
