@@ -32,8 +32,9 @@ It costs a commit even if no deadline is near. It gets `STALE` while the log can
 
 A third independent tester showed that refusal without any due row, and measured 130 ms instead of 33 ms on the S3 profile. [A bound of the deadlines](bug-snapshot-needs-commit-without-due-row.md) has removed a part of that cost.
 
-**A follower's slow clock.** A fourth independent tester got the token for as long as a follower's clock was behind, without a primary. The primary never reads that clock, so it must not lower the bound: such a proof now uses the
-nearest time to the node's clock within the range of the store's. If the store's clock is ahead instead, reads without a primary can be refused for live rows.
+**A follower's slow clock.** A fourth independent tester got the token for as long as a follower's clock was behind, without a primary. Trusting the store's clock instead gave a fifth tester
+a `ROW.TTL` of 0 for a live row after that clock had jumped. The last reading of a primary's clock now decides between the two. A node that never had one cannot tell which is right: it refuses rows that are overdue by the store's clock,
+and counts times to live from the earlier one.
 
 **A lost request.** The test of snapshots showed that a later change of `LogSubscriber` had dropped the deadline from a follower's probes. Its reads then waited for the primary's next sweep. It is sent again.
 

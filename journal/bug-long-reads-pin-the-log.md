@@ -14,6 +14,6 @@ The budget alone would let one tenant's bulk update fail another's counts. A lon
 client memory. Larger copies were rejected, since many scans share one pin but not one copy.
 
 **Cost.** The same load peaks at 778 MiB (one run). A point read from memory is unchanged; a pending one tests its pin after each wait. Long scans of a table with over 2 MiB of
-recent rows can be refused while the budget is exceeded, and pending reads can expire clients' snapshots sooner.
+recent rows can be refused while the budget is exceeded, and pending reads can expire clients' snapshots sooner, but never those of the newest checkpoint that has any.
 
-**Tests.** `SessionLongRead` and `SessionLongScan`.
+**Tests.** `SessionLongRead`, `SessionLongScan`, and with `--long` `test_long_count_memory.py`.

@@ -183,3 +183,24 @@ def test_follower_with_slow_clock_and_no_primary_refuses_overdue_row(cluster, tm
     client = follower.connect()
     assert client.read_latest("ROW.GET", "redis:0", "kept") == b"value"
     assert_token_is_not_served(client)
+
+
+@pytest.mark.page_store
+def test_follower_without_primary_ignores_a_jump_of_the_store_clock(cluster, tmp_path, monkeypatch):
+    cluster.uses_log_nodes = False
+    set_clock_offset = preload_clock_library(cluster, tmp_path)
+    with monkeypatch.context() as patch:
+        for name, value in cluster.node_environment.items():
+            patch.setenv(name, value)
+        cluster.start_store()
+    cluster.node_environment = {}
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    assert primary.connect().call("SET", "session", "anna", "EX", 1800) == "OK"
+    client = follower.connect()
+    assert client.read_latest("ROW.GET", "redis:0", "session") == b"anna"
+    set_clock_offset(3600)
+    primary.kill()
+    for _ in range(4):
+        time.sleep(0.5)
+        client.read_latest("TABLE.LIST")
+        assert client.read("ROW.TTL", "redis:0", "session").result > 1_600_000

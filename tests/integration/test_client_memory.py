@@ -1,6 +1,8 @@
 """No client can take a node's resident memory beyond the bound in docs/caching.md, or stop it from serving others."""
 
 import random
+import re
+import resource
 import socket
 import threading
 import time
@@ -11,6 +13,13 @@ from pathlib import Path
 import pytest
 
 from harness.client import WAIT, Client, encode_command, get_error_code
+from harness.hostile import (
+    MAX_VALUE_BYTES,
+    SMALL_ROW_COUNT,
+    UNREACHABLE,
+    build_hostile_requests,
+    run_hostile_connections,
+)
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -19,9 +28,6 @@ MEMORY_CACHE_BYTES = 512 * MIB
 BOUND_BYTES = MEMORY_CACHE_BYTES + 256 * MIB + 256 * MIB
 # A primary also holds the largest transaction in its log and its overlay.
 PRIMARY_BOUND_BYTES = BOUND_BYTES + 512 * MIB
-MAX_VALUE_BYTES = 16 * MIB
-UNREACHABLE = ("AFTER", 999_999_999_999, "WAIT", 3_600_000)
-SMALL_ROW_COUNT = 20_000
 
 
 def read_memory_status(process_id, name):
@@ -213,3 +219,31 @@ def test_conditions_on_large_rows_are_read_in_rounds(cluster):
         assert get_error_code(client.call_transaction(*absent, wrong[-1])) == "CONFLICT"
         assert get_error_code(client.call_transaction(*absent)) is None
     assert client.read_latest("ROW.GET", "large", keys[-1] + "x") == b"new"
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("role", ["follower", "primary"])
+def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
+    large_row_count = 32  # They fill the cache.
+    node = load_database(cluster, large_row_count)
+    if role == "follower":
+        node = cluster.start_follower(memory_cache="512MiB")
+    requests = build_hostile_requests("", large_row_count, node.get_info()["applied_position"])
+    with node.connect() as client:
+        command_names = client.call("COMMAND", "LIST")
+        process_id = client.get_info()["process_id"]
+    sent_names = {re.match(rb"(\*\d+\s+\$\d+\s+)?(\S*)", request[:100])[2] for request in requests}
+    assert [name for name in command_names if name.upper() not in sent_names] == []
+
+    bound_bytes = PRIMARY_BOUND_BYTES if role == "primary" else BOUND_BYTES
+    # An allocation beyond the cap fails, which ends the node. It counts address space, not all of which is resident.
+    resource.prlimit(
+        process_id, resource.RLIMIT_DATA, (read_memory_status(process_id, "VmData") + 3 * bound_bytes,) * 2
+    )
+    seed, thread_count = pytestconfig.getoption("--seed"), 48
+    deadline = time.monotonic() + (120 if pytestconfig.getoption("--long") else 15)
+    with expect_bounded_memory_and_service(node, bound_bytes), ThreadPoolExecutor(thread_count) as executor:
+        generators = [random.Random(f"{seed}/{index}") for index in range(thread_count)]
+        list(executor.map(lambda each: run_hostile_connections(node.port, requests, each, deadline), generators))
+    wait_until_released(node)
+    assert node.connect().read_latest("ROW.GET", "large", "001") == make_large_value(1)

@@ -8,10 +8,10 @@ namespace fstore {
 void certify_freshness(const Replica& replica, const Freshness& freshness) {
   const TimePoint now = get_current_time();
   const std::optional<TimeRange> store_time = replica.store.get_dates().find_range(now);
-  // The primary reads the store's clock too, but not this node's.
-  uint64_t clock_ms = get_wall_time_ms();
-  if (store_time) clock_ms = std::max<uint64_t>(std::min<uint64_t>(clock_ms, store_time->max_ms), store_time->min_ms);
-  replica.engine.get_expiry_clock().record_reading(now, clock_ms);
+  // A primary uses the earlier of its own clock and the store's. This node's clock may be wrong, or that of the store.
+  const uint64_t min_ms = std::min<uint64_t>(get_wall_time_ms(), store_time ? store_time->max_ms : UINT64_MAX);
+  const uint64_t max_ms = std::max<uint64_t>(min_ms, store_time ? store_time->min_ms : 0);
+  replica.engine.get_expiry_clock().record_range(now, min_ms, max_ms);
   replica.engine.certify_freshness(freshness);
 }
 

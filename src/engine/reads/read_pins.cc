@@ -40,7 +40,7 @@ void ReadPins::enforce_budget() {
     const std::shared_ptr<ReadPin> pin = weak_pin.lock();
     if (!pin) return true;
     if (pin->get_snapshot()->checkpoint.id == checkpoint_id) return false;
-    if (!pin->expiry_) pin->expiry_ = budget_.add_snapshot(*pin->get_snapshot());
+    if (!pin->expiry_) pin->expiry_ = budget_.add_snapshot(*pin->get_snapshot(), SnapshotBudget::Holder::kPendingRead);
     if (pin->expiry_->get_generation() == 0) return false;
     pin->pin_.reset();
     return true;

@@ -412,7 +412,8 @@ void ReadSession::record_served_read(const ReadRequest& request, const Snapshot&
   if (request.type != ReadRequest::Type::kBeginSnapshot) return;
   pinned_snapshot_.emplace(snapshot, service_.reclaimer);
   snapshot_deadline_ = service_.executor.get_time() + service_.timeouts.snapshot_timeout;
-  expiry_task_.spawn(release_snapshot_at_expiry(service_.snapshots.add_snapshot(snapshot)));
+  expiry_task_.spawn(
+      release_snapshot_at_expiry(service_.snapshots.add_snapshot(snapshot, SnapshotBudget::Holder::kClient)));
 }
 
 Task<> ReadSession::release_snapshot_at_expiry(std::shared_ptr<Signal> expiry) {

@@ -105,7 +105,8 @@ bool SessionReader::try_execute(const Request& request, const Snapshot& snapshot
 int64_t SessionReader::get_reply_number(const ReadRequest& request, int64_t number, uint64_t deadline_ms) const {
   if (request.row_result != ReadRequest::RowResult::kTimeToLive || number < 0 || session_.is_in_snapshot())
     return number;
-  const uint64_t time_ms = worker_.reads.engine.get_expiry_clock().get_time_ms(worker_.executor.get_time());
+  const uint64_t time_ms =
+      worker_.reads.engine.get_expiry_clock().get_time_to_live_start_ms(worker_.executor.get_time());
   return std::min(number, static_cast<int64_t>(deadline_ms - std::min(deadline_ms, time_ms)));
 }
 

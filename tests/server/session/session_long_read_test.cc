@@ -95,6 +95,17 @@ TEST_F(SessionLongRead, ReadThatExceedsTheBudgetTwiceIsRefused) {
   EXPECT_THAT(finish_reads(), ElementsAre(HasSubstr("memory budget of 64 MiB")));
 }
 
+TEST_F(SessionLongRead, ReadDoesNotExpireTheOnlySnapshotOfAClient) {
+  fill_overlay();
+  EXPECT_EQ(execute_command("SNAPSHOT.BEGIN AFTER 0"), "[3 1 OK]");
+  adopt_checkpoint();
+  Session reader(*worker, [] {});
+  reader.receive_bytes("ROW.COUNT t AFTER 0\r\n");
+  adopt_checkpoint();
+  collect_garbage();
+  EXPECT_EQ(execute_command("ROW.GET u large"), "[3 1 nil]");
+}
+
 class SessionLongScan : public SessionLongRead, public testing::WithParamInterface<std::string> {};
 
 TEST_P(SessionLongScan, ScanKeepsItsResultWithoutTheLogOfOtherTables) {
