@@ -36,4 +36,4 @@ The second run used a build whose followers cannot prove their freshness without
 | They aim faults at segments of the store's log | 55 |
 | Expected failures, and functions whose cases were not all run | 35 |
 
-One failure was [a lost write](bug-deposed-primary-acknowledges-lost-write.md). Another shows that a primary does not move its writes to the log nodes while reads of the root take over 1 s, which was not fixed.
+One failure was [a lost write](bug-deposed-primary-acknowledges-lost-write.md). Another was [a primary that stayed on a slow store](bug-slow-store-keeps-commits.md).

@@ -328,8 +328,10 @@ Task<bool> SwitchingAppender::is_store_working() {
   const TimePoint start_time = get_current_time();
   TaskGroup tasks;
   Future<Result<Challenge>> write = tasks.spawn(write_challenge(replica_.store, attempt_nonce_));
-  if (!co_await read_root_in_time(replica_.roots, get_store_timeout()) || !co_await write || is_deposed())
-    co_return false;
+  // Commits in the store wait for the same requests, however slow they are.
+  Task<Result<StoredRoot>> read =
+      store_appender_ ? replica_.roots.read_root() : read_root_in_time(replica_.roots, get_store_timeout());
+  if (!co_await read || !co_await write || is_deposed()) co_return false;
   if (!generation_appender_) co_return true;
   const TimePoint now = get_current_time();
   const Duration stall_duration = now - generation_appender_->get_archiver().find_stall_time().value_or(now);

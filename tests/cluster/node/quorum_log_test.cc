@@ -260,6 +260,17 @@ TEST_F(QuorumLogTest, OldPrimaryOfADelayedSwitchoverDoesNotWaitForASuccessorThat
 
 INSTANTIATE_TEST_SUITE_P(MemberCounts, DelayedSwitchoverTest, testing::Values(0, 1, 2, 3));
 
+TEST_F(QuorumLogTest, WritesMoveFromAVerySlowStoreToTheLogNodes) {
+  configure_log_nodes({});
+  ASSERT_TRUE(wait_for_members(0));
+  for (SimulatedNode& node : get_cluster().get_nodes()) node.get_store().set_latency(1500ms);
+  configure_log_nodes({0, 1, 2});
+  ASSERT_TRUE(wait_for_members(3, 30s));
+  run_for(5s);
+  EXPECT_LT(write_rows(1), kStoreLatency);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
 TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
   write_unstored_rows();
   for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
