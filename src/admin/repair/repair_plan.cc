@@ -17,6 +17,11 @@ constexpr uint64_t kCheckpointIdStep = 2;
 // After this many incomplete states, only the checkpoints of stored roots and of the history are compared.
 constexpr int kMaxComparedStateCount = 4;
 
+// As in is_backup_newer(), the term comes first: a deposed primary can reach higher ids than its successor.
+std::pair<Term, uint64_t> get_checkpoint_order(const Root& root) {
+  return {get_checkpoint_term(root), root.checkpoint.id};
+}
+
 // Returns the root that has published the manifest `name`, or would have, if the manifests before it are readable.
 std::optional<Root> rebuild_root(const StoreInventory& inventory, CheckpointName name) {
   Root root = inventory.roots.front();
@@ -76,7 +81,7 @@ std::vector<Root> list_candidates(const StoreInventory& inventory) {
   }
   for (Root& root : candidates) root.origins = newest.origins;
   const auto get_name = [](const Root& root) {
-    return std::tuple(root.checkpoint.id, get_checkpoint_term(root), root.catalog_checkpoint_id);
+    return std::pair(get_checkpoint_order(root), root.catalog_checkpoint_id);
   };
   std::ranges::sort(candidates, std::greater(), get_name);
   candidates.erase(std::ranges::unique(candidates, {}, get_name).begin(), candidates.end());
@@ -185,10 +190,12 @@ Task<Status> find_problems(ObjectStore& store, const StoreInventory& inventory, 
   co_return Status();
 }
 
-// True if a checkpoint later than `checkpoint` was stored, even if its manifest is unreadable now.
-bool has_later_checkpoint(const StoreInventory& inventory, const Checkpoint& checkpoint) {
-  return std::ranges::any_of(inventory.roots, [&](const Root& root) { return root.checkpoint.id > checkpoint.id; }) ||
-         (!inventory.manifests.empty() && inventory.manifests.rbegin()->first.first > checkpoint.id);
+// True if a checkpoint later than that of `root` was stored, even if its manifest is unreadable now.
+bool has_later_checkpoint(const StoreInventory& inventory, const Root& root) {
+  const auto order = get_checkpoint_order(root);
+  return std::ranges::any_of(inventory.roots, [&](const Root& other) { return get_checkpoint_order(other) > order; }) ||
+         std::ranges::any_of(std::views::keys(inventory.manifests),
+                             [&](const auto& name) { return std::pair(name.second, name.first) > order; });
 }
 
 Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, SurvivingLog& log, RepairPlan& plan) {
@@ -215,8 +222,10 @@ Task<Status> choose_state(ObjectStore& store, const StoreInventory& inventory, S
     FSTORE_CO_RETURN_IF_ERROR(outcome);
     if (!*outcome) continue;
     RecoverableState& state = **outcome;
-    if (compared_count++ == 0 || get_rank(state) > get_rank(plan.state)) std::swap(plan.state, state);
-    plan.skips_later_checkpoint = has_later_checkpoint(inventory, plan.state.catalog.checkpoint);
+    if (compared_count++ == 0 || get_rank(state) > get_rank(plan.state)) {
+      std::swap(plan.state, state);
+      plan.skips_later_checkpoint = has_later_checkpoint(inventory, root);
+    }
     if (compared_count > 1 && !std::ranges::includes(state.missing_packs, plan.state.missing_packs))
       plan.abandons_packs = true;
     // The log lacks the rows of an imported pack, so no earlier checkpoint recovers them.
@@ -243,6 +252,7 @@ Task<Status> find_history_start(ObjectStore& store, const StoreInventory& invent
   for (const std::vector<Root> candidates = list_candidates(inventory);
        const Root& root : std::views::reverse(candidates)) {
     if (root.checkpoint.id < min_id || root.checkpoint.id >= plan.state.catalog.checkpoint.id) continue;
+    if (get_checkpoint_term(root) < get_checkpoint_term(backup)) continue;  // Of a deposed primary.
     const Result<Result<RecoverableState>> state = co_await read_state(store, inventory, log, root, 0);
     FSTORE_CO_RETURN_IF_ERROR(state);
     if (!*state || (*state)->log.end_slot != plan.state.log.end_slot) continue;
