@@ -54,10 +54,35 @@ bool is_warming(const Backend& node) {
   return !node.report.is_ready && !node.report.is_draining && !node.report.is_primary;
 }
 
-Rank get_rank(const Backend& node, const std::string& zone, Duration min_staleness, bool is_fleet_warming) {
+bool is_reporting(const Backend& node) { return node.is_usable() && node.report.is_serving && !node.is_silent; }
+
+// Returns the followers that have no stream from the primary. Their proofs are recent, but fresh reads wait for the
+// store. The result is empty if that applies to most followers, as after a takeover: the others lack the capacity.
+std::vector<const Backend*> list_cut_off_followers(const Backends& backends) {
+  const NodeReport* primary = nullptr;
+  for (const auto& node : backends) {
+    if (is_reporting(*node) && node->report.is_primary && (primary == nullptr || node->report.term > primary->term))
+      primary = &node->report;
+  }
+  if (primary == nullptr) return {};
+  std::vector<const Backend*> followers;
+  size_t follower_count = 0;
+  for (const auto& node : backends) {
+    if (!is_reporting(*node) || node->report.is_primary) continue;
+    if (node->report.term > primary->term) return {};
+    ++follower_count;
+    if (std::ranges::count(primary->members, node->report.node_id, &NodeReport::Member::id) == 0)
+      followers.push_back(node.get());
+  }
+  if (2 * followers.size() > follower_count) followers.clear();
+  return followers;
+}
+
+Rank get_rank(const Backend& node, const std::string& zone, Duration min_staleness, bool is_cut_off,
+              bool is_fleet_warming) {
   if (!node.is_usable() || !node.report.is_serving) return Rank::kUnusable;
   if (node.is_ejected) return Rank::kEjected;
-  if (node.report.staleness - min_staleness > kMaxLag) return Rank::kLagging;
+  if (is_cut_off || node.report.staleness - min_staleness > kMaxLag) return Rank::kLagging;
   const bool is_warm_enough = is_fleet_warming && is_warming(node) && node.report.warm_percent >= kMinWarmPercent;
   if (!node.report.is_ready && !is_warm_enough) return node.report.is_primary ? Rank::kUnreadyPrimary : Rank::kUnready;
   if (node.report.is_primary) return Rank::kPrimary;
@@ -79,13 +104,14 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   size_t follower_count = 0;
   size_t warming_count = 0;
   for (const auto& node : backends) {
-    if (!node->is_usable() || !node->report.is_serving || node->is_silent) continue;
+    if (!is_reporting(*node)) continue;
     min_staleness = std::min(min_staleness, node->report.staleness);
     if (node->report.is_primary || !is_local(*node, options_.zone)) continue;
     ++follower_count;
     if (is_warming(*node)) ++warming_count;
   }
   const Duration elapsed_time = now - std::exchange(rank_time_, now);
+  const std::vector<const Backend*> cut_off_followers = list_cut_off_followers(backends);
   usable_.clear();
   best_rank_ = Rank::kUnusable;
   for (const auto& node : backends) {
@@ -93,7 +119,8 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
       const double warm_share = std::clamp(static_cast<double>(node->report.warm_percent) / 100, kInitialWeight, 1.0);
       node->max_weight = std::min(node->max_weight * get_growth_factor(elapsed_time, kSlowStartTime), warm_share);
     }
-    node->rank = get_rank(*node, options_.zone, min_staleness, warming_count > 1 && 3 * warming_count > follower_count);
+    node->rank = get_rank(*node, options_.zone, min_staleness, std::ranges::count(cut_off_followers, node.get()) > 0,
+                          warming_count > 1 && 3 * warming_count > follower_count);
     best_rank_ = std::min(best_rank_, node->rank);
     if (node->rank != Rank::kUnusable) usable_.push_back(node.get());
   }
