@@ -91,7 +91,6 @@ Task<> Checkpointer::load_catalog() {
     if (status) break;
     context_.errors.report_error("reading the catalog", status.error());
   }
-  feedback_->tenant_sizes.mark_complete();
   pack_selector_ = std::make_unique<PackSelector>(catalog_, options_.pack_bytes);
   entry_count_since_full_catalog_ = tables_.get_table_count() / 2;  // Unknown; this only times the next one.
   Manifest overdue;
@@ -99,6 +98,7 @@ Task<> Checkpointer::load_catalog() {
     if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) overdue.tables.push_back(std::move(*entry));
   }
   update_backlog(overdue);
+  feedback_->tenant_sizes.mark_complete();  // Last, because the sequencer infers that the first credits are granted.
 }
 
 void Checkpointer::update_tables(const Manifest& manifest) {

@@ -43,7 +43,17 @@ double compute_excess_ratio(const TableDescriptor& table, uint64_t unmerged_byte
   return std::max(static_cast<double>(unmerged_bytes) / static_cast<double>(allowed_bytes + 1) - 1, 0.0);
 }
 
+uint64_t compute_tolerance_bytes(const TableDescriptor& table, const CheckpointOptions& options) {
+  return kToleratedDeferralFactor * compute_max_deferred_bytes(table, options.layout) + options.tolerated_backlog_bytes;
+}
+
 }  // namespace
+
+bool exceeds_takeover_tolerance(const TableDescriptor& table, const CheckpointOptions& options) {
+  return table.runs.size() >= 2 * kRunCountLimitFactor * options.layout.max_run_count ||
+         count_run_bytes(table) >
+             compute_max_deferred_bytes(table, options.layout) + compute_tolerance_bytes(table, options);
+}
 
 MergeBacklog::~MergeBacklog() { context_.engine.get_background_times().merges.set_backlog({}); }
 
@@ -91,8 +101,7 @@ void MergeBacklog::update_entry(const CatalogEntry& table) {
 }
 
 uint64_t MergeBacklog::compute_max_tolerated_bytes(const Entry& entry) const {
-  const uint64_t deferred_bytes = compute_max_deferred_bytes(entry.table, options_.layout);
-  return std::min(entry.backlog_bytes, kToleratedDeferralFactor * deferred_bytes + options_.tolerated_backlog_bytes);
+  return std::min(entry.backlog_bytes, compute_tolerance_bytes(entry.table, options_));
 }
 
 void MergeBacklog::tolerate_backlog() {

@@ -8,6 +8,9 @@
 
 namespace fstore {
 
+// True if `table` has so many runs, or so much backlog beyond what a takeover tolerates, that it may get no credit.
+[[nodiscard]] bool exceeds_takeover_tolerance(const TableDescriptor& table, const CheckpointOptions& options);
+
 // The tables that have runs to merge. It starts their compactions, and limits the writes to those that fall behind.
 //
 // Reads are cheapest without runs, but merging a few scattered rows rewrites a leaf for each. So a merge into the base

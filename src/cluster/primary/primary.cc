@@ -32,7 +32,7 @@ Primary::Primary(const Replica& replica, Log& log, const PrimaryOptions& options
                [this] { sequencer_.reply_to_committed_writes(); }}),
       feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
-                 {options.write_timeout, options.overlay_limit_bytes}),
+                 {options.write_timeout, options.overlay_limit_bytes, options.checkpoint}),
       full_store_gate_(replica, options.checkpoint),
       expirer_(replica, sequencer_, writer_,
                [this] {

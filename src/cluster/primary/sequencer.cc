@@ -6,6 +6,7 @@
 
 #include "admission/tenant_prefix.h"
 #include "admission/turn_scheduler.h"
+#include "cluster/checkpoint/merge_backlog.h"
 #include "cluster/primary/lease_request.h"
 #include "cluster/primary/tenant_limiter.h"
 #include "runtime/base/coverage.h"
@@ -96,6 +97,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       feedback_(feedback),
       tenants_(tenants),
       write_timeout_(options.write_timeout),
+      checkpoint_options_(options.checkpoint),
       reader_(replica.reclaimer),
       pack_checker_(replica.store, replica.errors, replica.roots.get_own_first_slot().term),
       deadlines_(*replica.engine.get_snapshot()),
@@ -103,6 +105,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  checkpoint_options_.layout.format = replica.roots.get_newest_root()->stored_format;
   const TableId min_table_id = replica.roots.get_newest_root()->get_min_table_id();
   schema_ = {snapshot->names, std::max(snapshot->point.next_table_id, min_table_id), snapshot->leases};
   if (replica.roots.get_own_first_slot().term > 1) schema_.min_table_id = min_table_id;
@@ -226,23 +229,42 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       conditions.set_prefetching(false);
       continue;
     }
+    const bool lacks_credits = resolved != nullptr && needs_first_credits(resolved->record);
     const std::optional<WriteCredits::Demand> unmet_demand =
-        resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id, get_current_time())
-                            : std::nullopt;
-    if (!unmet_demand) {
+        resolved != nullptr && !lacks_credits
+            ? feedback_.credits.consume_credits(resolved->record, client.id, get_current_time())
+            : std::nullopt;
+    if (!lacks_credits && !unmet_demand) {
       append_write(std::move(write), std::move(*turn), std::move(overlay));
       co_return Status();
     }
     record_rare_branch("write waits for a merge");
     overlay.reset();
     *turn = {};
-    while (!feedback_.credits.has_credit(*unmet_demand, get_current_time())) {
-      const TimePoint now = get_current_time();
-      FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_checkpoint(
-          client, "writes to this table arrive faster than they can be merged",
-          std::min(feedback_.credits.get_next_release_time(now), now + kCreditPollInterval)));
-    }
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_credit(client, unmet_demand));
   }
+}
+
+// Without `demand`, it waits for the first credits of the term.
+Task<Status> Sequencer::wait_for_credit(Client& client, std::optional<WriteCredits::Demand> demand) {
+  while (demand ? !feedback_.credits.has_credit(*demand, get_current_time()) : !feedback_.tenant_sizes.is_complete()) {
+    const TimePoint now = get_current_time();
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_checkpoint(
+        client, "writes to this table arrive faster than they can be merged",
+        std::min(feedback_.credits.get_next_release_time(now), now + kCreditPollInterval)));
+  }
+  co_return Status();
+}
+
+// No table has a credit until the checkpointer has read the catalog. Without this check, each takeover would let a
+// table that is at its limit add a run.
+bool Sequencer::needs_first_credits(const LogRecord& record) const {
+  if (feedback_.tenant_sizes.is_complete()) return false;
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  return std::ranges::any_of(record, [&](const Operation& operation) {
+    const TableHandle* handle = operation.changes_row() ? snapshot->handles.find(operation.table) : nullptr;
+    return handle != nullptr && exceeds_takeover_tolerance(handle->descriptor, checkpoint_options_);
+  });
 }
 
 Task<Result<Sequencer::Turn>> Sequencer::validate_at_once(const Write& write, ConditionReader& conditions) {

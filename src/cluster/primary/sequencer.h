@@ -6,6 +6,7 @@
 
 #include "admission/fair_semaphore.h"
 #include "admission/tenant_registry.h"
+#include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/checkpoint_feedback.h"
 #include "cluster/primary/deadline_tracker.h"
 #include "cluster/primary/import_pack_checker.h"
@@ -32,6 +33,7 @@ struct ClientWrite {
 struct SequencerOptions {
   Duration write_timeout;
   size_t overlay_limit_bytes;
+  CheckpointOptions checkpoint;
 };
 
 // Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
@@ -142,6 +144,7 @@ class Sequencer {
   Task<Status> fetch_condition_pages(const Client& client, ConditionReader& conditions) const;
   Task<Status> wait_for_tenant_sizes(TimePoint deadline) const;
   Task<Status> reserve_copied_bytes(Write& write, size_t byte_count) const;
+  Task<Status> wait_for_credit(Client& client, std::optional<WriteCredits::Demand> demand);
   Task<Status> wait_for_checkpoint(Client& client, std::string_view reason, TimePoint wakeup_time = kNoDeadline);
   // A write that has failed needs no `overlay`.
   void append_write(Write&& write, Turn&& turn, std::optional<OverlayShares::Reservation>&& overlay);
@@ -149,6 +152,7 @@ class Sequencer {
   Position append_record(const LogRecord& record);
   void append_expirer_record(LogRecord record, std::forward_list<std::string> buffers, size_t byte_count);
 
+  [[nodiscard]] bool needs_first_credits(const LogRecord& record) const;
   [[nodiscard]] bool is_large(const Write& write) const;
   ConditionReader create_condition_reader();
   Task<> prefetch_conditions(const Write& write, ConditionReader& conditions);
@@ -166,6 +170,7 @@ class Sequencer {
   CheckpointFeedback& feedback_;
   TenantView tenants_;
   Duration write_timeout_;
+  CheckpointOptions checkpoint_options_;
   Reclaimer::Reader reader_;
   ImportPackChecker pack_checker_;
 

@@ -132,6 +132,23 @@ TEST_F(BacklogTest, RepeatedTakeoversLeaveTheBacklogOfAFloodBounded) {
   }
 }
 
+// No merge ends within a term, and each term's first write arrives before its checkpointer has read the catalog.
+TEST_F(BacklogTest, FirstWritesOfRepeatedTakeoversLeaveTheRunCountBounded) {
+  options_.node.primary.write_timeout = 1s;
+  start_with_table();
+  size_t max_run_count = 0;
+  for (size_t round = 1; round <= 60; ++round) {
+    ASSERT_EQ(run_command(round % 2, {"PROMOTE"}).get_error_code(), "");
+    run_command(round % 2, make_scattered_write("t", 600));
+    run_for(1s);
+    max_run_count = std::max(max_run_count, get_descriptor().runs.size());
+  }
+  EXPECT_GE(max_run_count, 40);
+  EXPECT_LE(max_run_count, 42);  // The writes that are in no checkpoint yet can add runs.
+  wait_for_merges();
+  commit_write(make_scattered_write("t", 600));
+}
+
 TEST_F(BacklogTest, MergeOfRunsDoesNotRaiseTheBacklog) {
   options_.node.primary.checkpoint.backlog_limit_bytes = 16 * kMiB;
   start_with_table();
