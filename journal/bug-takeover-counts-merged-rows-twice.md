@@ -1,0 +1,14 @@
+# After a takeover, `stored-bytes` counts the rows of an unfinished merge twice
+
+**Found by** an independent tester (a model) of the core, from the code. It is open.
+
+**Symptom.** A primary was killed halfway through a merge of 39 MiB into a table that totals 117 MiB. After the restart, the tenant's puts got `UNAVAILABLE` at a limit of 122 MiB. Without the restart they succeed.
+
+**Cause.** A merge leaves the rows that it has copied in their runs, and [only the primary's memory](bug-merge-backlog-stops-writes.md) has its progress. The refusals should end with the repeated merge, which the limit forces.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Store the progress in the catalog | It needs a new stored format. |
+| Omit the runs of an overdue merge after a takeover | Each takeover would let a tenant exceed its limit by those runs. |
+
+**Test.** The expected failure is `tests/known_issues/test_takeover_counts_merged_rows_twice.py`.
