@@ -91,7 +91,7 @@ Task<LogEnd> LogTailer::catch_up(LogEndHints hints, absl::AnyInvocable<void()> o
     const bool has_failed_before = std::exchange(failed_sequence, sequence) == sequence;
     const Result<StoredRoot> stored = co_await replica_.roots.read_root();
     // A checkpoint replaces a segment that stays unreadable while the store answers for the log after it.
-    if (stored && has_failed_before && sequence < stored->root.get_log_floor()) {
+    if (stored && check_divergence(stored->root) && has_failed_before && sequence < stored->root.get_log_floor()) {
       const Result<StoredObject> later = co_await replica_.store.get_object(
           {get_log_key(stored->root.checkpoint.point.next_slot), ByteRange{0, 1}, Priority::kControl});
       if (later || has_error_code(later, ErrorCode::kNotFound)) replica_.adopter.report_missing_segment(sequence);

@@ -82,6 +82,8 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   MutexLock lock(writer_mutex_);
   if (current_) {
     if (current_->point.next_slot.sequence >= next->point.next_slot.sequence) return false;
+    // A repair that truncates the log gives an earlier position a sequence above all used ones.
+    if (current_->point.position > next->point.position) return false;
     next->freshness = current_->freshness;
   }
   application_.reset();

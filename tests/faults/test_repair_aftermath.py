@@ -1,0 +1,47 @@
+"""Running followers and further faults after a repair that has truncated the log."""
+
+import pytest
+
+from harness.repair import assert_primary_refuses_to_start, damage_object, repair_database
+from harness.transfer import read_tables, run_successfully
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+
+def start_primary_after_last_checkpoint(cluster):
+    """The checkpoint has the empty table `t`, and all later writes stay in the log."""
+    primary = cluster.start_primary(checkpoint_interval="100ms", create_history="1h")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.kill()
+    return cluster.start_primary(checkpoint_interval="1h")
+
+
+def write_rows(cluster, primary, keys):
+    """Returns the position and the segment key of each row."""
+    client = primary.connect()
+    return [(client.write("ROW.PUT", "t", key, "value"), max(cluster.store.list_objects("log/"))) for key in keys]
+
+
+def test_follower_does_not_load_a_repair_checkpoint_below_its_position(cluster):
+    primary = start_primary_after_last_checkpoint(cluster)
+    follower = cluster.start_follower()
+    position, _ = write_rows(cluster, primary, "12")[-1]
+    follower.connect().read("ROW.COUNT", "t", "AFTER", position, "WAIT", 10_000)
+    follower.pause()
+    primary.kill()
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    ((_, damaged_key),) = write_rows(cluster, primary, "3")
+    primary.kill()
+    damage_object(cluster, damaged_key)
+    follower.resume()
+    wait_until(lambda: damaged_key in follower.read_log(), "the follower retries the damaged segment")
+    run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
+
+    def count_loaded_checkpoints():
+        return follower.read_log().count("loaded checkpoint")
+
+    wait_until(lambda: not follower.is_running() or count_loaded_checkpoints() > 1, "the follower reads the new root")
+    assert count_loaded_checkpoints() == 1
+    follower.wait_for_exit()
+    assert read_tables(cluster.start_follower().connect())[b"t"].keys() == {b"1", b"2"}
