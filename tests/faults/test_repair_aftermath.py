@@ -45,3 +45,20 @@ def test_follower_does_not_load_a_repair_checkpoint_below_its_position(cluster):
     assert count_loaded_checkpoints() == 1
     follower.wait_for_exit()
     assert read_tables(cluster.start_follower().connect())[b"t"].keys() == {b"1", b"2"}
+
+
+def test_second_repair_does_not_restore_discarded_writes(cluster):
+    primary = start_primary_after_last_checkpoint(cluster)
+    (kept_position, _), (discarded_position, lost_key), _ = write_rows(cluster, primary, "123")
+    primary.kill()
+    body = cluster.store.get_object(lost_key)
+    cluster.store.delete_object(lost_key)
+    repair_database(cluster, loses_data=True)
+    cluster.store.put_object(lost_key, body)
+    cluster.store.delete_object(max(key for key in cluster.store.list_objects("checkpoints/") if ".catalog" in key))
+    assert f"loss: any write after position {kept_position}," in repair_database(cluster, loses_data=True)
+    client = cluster.start_primary().connect()
+    assert read_tables(client)[b"t"].keys() == {b"1"}
+    client.write("ROW.PUT", "t", "4", "value")
+    client.read("ROW.COUNT", "t", "AFTER", kept_position)
+    client.expect_error("DIVERGED", "ROW.COUNT", "t", "AFTER", discarded_position)

@@ -75,8 +75,15 @@ Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
       prefix.end_object_bytes = entry.byte_count;
       break;
     }
+    // A repair deletes none of the segments that it discards.
+    const Position end_position = entry.header.previous_position + entry.record_count;
+    if (std::ranges::any_of(root.origins,
+                            [&](const CopyOrigin& origin) { return origin.get_gap().skips_position(end_position); })) {
+      prefix.damage = fmt::format("'{}' has writes that were discarded earlier", get_log_key(slot));
+      break;
+    }
     prefix.segment_slots.push_back(slot);
-    prefix.end_position = entry.header.previous_position + entry.record_count;
+    prefix.end_position = end_position;
     prefix.byte_count += entry.byte_count;
     std::ranges::copy(entry.attached_packs, std::back_inserter(prefix.attached_packs));
     ++slot.sequence;
