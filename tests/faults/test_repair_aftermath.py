@@ -62,3 +62,16 @@ def test_second_repair_does_not_restore_discarded_writes(cluster):
     client.write("ROW.PUT", "t", "4", "value")
     client.read("ROW.COUNT", "t", "AFTER", kept_position)
     client.expect_error("DIVERGED", "ROW.COUNT", "t", "AFTER", discarded_position)
+
+
+def test_lost_last_segment_of_a_repair_is_detected_and_copied_again(cluster):
+    primary = start_primary_after_last_checkpoint(cluster)
+    _, _, (_, lost_key), _ = write_rows(cluster, primary, "1234")
+    primary.kill()
+    cluster.store.delete_object(lost_key)
+    repair_database(cluster, loses_data=True)
+    copied_key = max(cluster.store.list_objects("log/"))
+    cluster.store.delete_object(copied_key)
+    assert copied_key in assert_primary_refuses_to_start(cluster)
+    assert copied_key in repair_database(cluster, loses_data=True)
+    assert read_tables(cluster.start_primary().connect())[b"t"].keys() == {b"1", b"2"}

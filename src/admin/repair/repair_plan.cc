@@ -148,6 +148,11 @@ Task<Result<Result<RecoverableState>>> read_state(ObjectStore& store, const Stor
   RecoverableState state{std::move(**catalog), std::move(*prefix), std::move(missing_packs)};
   state.catalog.checkpoint = root.checkpoint;
   if (state.log.damage.empty()) state.log.damage = find_evidence_of_later_writes(inventory, root.checkpoint, state.log);
+  if (const Position kept_position = get_repaired_end_position(root, store.get_location());
+      state.log.damage.empty() && state.log.end_position < kept_position) {
+    state.log.damage = fmt::format("'{}' is missing, although a repair has kept the log up to position {}",
+                                   get_log_key(state.log.end_slot), kept_position);
+  }
   co_return Outcome(tl::in_place, std::move(state));
 }
 

@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/root_check.h"
 
 namespace fstore {
 namespace {
@@ -175,6 +176,12 @@ Task<Result<LogEnd>> LogTailer::find_log_end(LogEndHints hints, std::optional<Lo
   if (status && empty->slot.term < started_term) {
     status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started{}",
                         get_log_key(empty->slot), started_term, kRemedy);
+  }
+  if (const Position kept_position = get_repaired_end_position(*root, replica_.store.get_location());
+      status && replica_.engine.get_snapshot()->point.position < kept_position) {
+    status = make_error(ErrorCode::kCorrupt,
+                        "object '{}' is missing, although a repair has kept the log up to position {}{}",
+                        get_log_key(empty->slot), kept_position, kRemedy);
   }
   const bool is_proof = !root->has_open_generation(replica_.store.get_location()) &&
                         root->generation.serial == earlier_root->generation.serial;

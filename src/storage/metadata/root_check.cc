@@ -278,6 +278,11 @@ bool is_from_original(const Root& root, const LogPoint& point) {
   return point != root.checkpoint.point && point.position < root.skip_position_gap(point.position);
 }
 
+Position get_repaired_end_position(const Root& root, std::string_view location) {
+  const bool is_repair = !root.origins.empty() && root.origins.back().database_id == root.get_public_id(location);
+  return is_repair ? root.origins.back().source_position : 0;
+}
+
 Task<Status> overwrite_root(ObjectStore& store, const Root& root, std::string etag) {
   Result<std::string> result;
   for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {

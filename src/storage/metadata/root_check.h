@@ -31,6 +31,9 @@ Task<Result<StoredRoot>> skip_used_checkpoint_ids(ObjectStore& store, RootTracke
 Term get_first_term(const Root& root);
 // A duplicate may have received a later manifest of its original. After its first claim, the position tells that.
 bool is_from_original(const Root& root, const LogPoint& point);
+// If the last origin of `root` is a repair that has truncated the log at `location`, returns the last position that it
+// has kept. Otherwise returns 0.
+Position get_repaired_end_position(const Root& root, std::string_view location);
 
 // Stores `root`, which need not descend from the object that has `etag`.
 Task<Status> overwrite_root(ObjectStore& store, const Root& root, std::string etag);
