@@ -169,3 +169,17 @@ def test_diagnosis_does_not_promise_a_segment_that_the_log_nodes_have_trimmed(cl
         cluster.store.delete_object(key)
     diagnosis = run_command(cluster, "repair")
     assert "loss: any write after position" in diagnosis.stdout, diagnosis
+
+
+def test_diagnosis_names_the_possible_loss_if_only_a_lagging_log_node_answers(cluster):
+    primary = start_database(cluster, checkpoint_interval="1h")
+    lagging_node, *other_nodes = cluster.log_nodes
+    position = write_stored_rows(primary, "1")
+    primary.connect().write_to_store("ROW.PUT", "orders", "2", "only-on-others")
+    for node in [primary, *other_nodes]:
+        node.kill()
+    remove_batches_from(cluster, lagging_node, b"only-on-others")
+    damage_object(cluster, max(cluster.store.list_objects("log/")))
+    diagnosis = run_command(cluster, "repair").stdout
+    assert f"loss: any write after position {position}" in diagnosis
+    assert "loss: none" not in diagnosis

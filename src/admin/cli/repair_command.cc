@@ -91,12 +91,24 @@ std::string format_plan(const repair::RepairPlan& plan) {
   return plan.newest_root.key_namespace.qualify_keys_in_text(std::move(text));
 }
 
-// `last_kept_position` is set if the log nodes may have only a part of the segment.
-std::string format_rebuilding_plan(const repair::RepairPlan& plan, std::optional<Position> last_kept_position = {}) {
-  const std::string loss =
-      last_kept_position
-          ? fmt::format("any write of that segment after position {}, where the log nodes end", *last_kept_position)
-          : "none in this step";
+// A diagnosis reads no batch. Only a quorum of the members is certain to have each acknowledged one.
+std::string format_expected_rebuilding_loss(const LogNodeInfos& infos, const repair::RepairPlan& plan,
+                                            std::string_view location) {
+  const Root& root = plan.newest_root;
+  const auto member_count = std::ranges::count_if(infos, [&](const auto& entry) {
+    const auto& [address, info] = entry;
+    return info && info->get_state(root.get_public_id(location), root.generation, address).status !=
+                       quorum::GenerationStatus::kUnknown;
+  });
+  if (std::cmp_greater_equal(member_count, quorum::kQuorumSize))
+    return "none in this step if they have the whole segment, which --apply checks first";
+  return fmt::format(
+      "any write after position {}, unless the only log node that answers with the batches has the whole segment; "
+      "start the others if you can",
+      plan.state.log.end_position);
+}
+
+std::string format_rebuilding_plan(const repair::RepairPlan& plan, std::string_view loss) {
   return plan.newest_root.key_namespace.qualify_keys_in_text(
       fmt::format("problem: {}\nplan: seal the log nodes, rebuild '{}' from the log nodes, and diagnose again\n"
                   "loss: {}; the next diagnosis covers the rest\n",
@@ -120,7 +132,8 @@ class RepairCommand {
     // A log node seals the generation that is read from it, so a diagnosis relies on what it reports.
     if (!options_.applies_plan && repair::may_rebuild_segment(*plan, store_.get_location())) {
       if (repair::has_batches_of_end_slot(log_node_infos_, *plan, store_.get_location())) {
-        fmt::print("{}", format_rebuilding_plan(*plan));
+        const std::string loss = format_expected_rebuilding_loss(log_node_infos_, *plan, store_.get_location());
+        fmt::print("{}", format_rebuilding_plan(*plan, loss));
         return report_unapplied_plan(false);
       }
       fmt::print("problem: the log nodes could prevent the loss, but none that answers has the batches\n");
@@ -131,10 +144,12 @@ class RepairCommand {
       const std::optional<repair::RebuiltSegment>& segment = *next;
       if (!segment) break;
       if (segment->has_all_records(plan->state.log)) {
-        fmt::print("{}", format_rebuilding_plan(*plan));
+        fmt::print("{}", format_rebuilding_plan(*plan, "none in this step"));
       } else {
         FSTORE_RETURN_IF_ERROR(check_nodes(&*plan, segment->end_position));
-        fmt::print("{}", format_rebuilding_plan(*plan, segment->end_position));
+        const std::string loss =
+            fmt::format("any write of that segment after position {}, where the log nodes end", segment->end_position);
+        fmt::print("{}", format_rebuilding_plan(*plan, loss));
         if (!options_.accepts_data_loss) return report_unapplied_plan(true);
       }
       const std::string key = get_log_key(plan->state.log.end_slot);
