@@ -8,6 +8,9 @@
 
 **Fix.** After a switch, the primary appends an empty batch if the last slot is still open. The follower then needs no earlier slot, and can restore the new one.
 
+**Review.** Another tester (a model) crashed the primary within a heartbeat of the first batch, and the follower still read the lost segment, because only heartbeats told it what the store had.
+It now also takes that from the root, which names a generation only once all earlier slots are stored (`QuorumLogTest.SuccessorNeedsNoLostSegmentFromJustBeforeTheGeneration`). A crash before the empty batch arrives still needs the segment.
+
 **Cost.** One PUT for each switch.
 
 **Still open.** If the last segment of the current generation is damaged instead of missing, the takeover stops at it until a repair has rebuilt it from the members. A successor can neither seal that slot nor skip it,

@@ -117,9 +117,13 @@ LogSlot LogTailer::get_stored_end() const {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   const LogSlot applied_slot = snapshot->point.next_slot;
   if (snapshot->tip == LogTip::kStored) return applied_slot;
-  const LogSlot end = std::max(stored_end_, snapshot->checkpoint.point.next_slot);
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  LogSlot end = std::max(stored_end_, snapshot->checkpoint.point.next_slot);
+  // A root names a generation only once the store has all earlier slots.
+  if (const LogGeneration& generation = root->generation; generation.is_open() && generation.term == applied_slot.term)
+    end = std::max(end, std::min(LogSlot{generation.term, generation.first_sequence}, applied_slot));
   // The successor of this term may have stored the applied batches in its own slots.
-  const LogSlot floor_slot = replica_.roots.get_newest_root()->checkpoint.point.next_slot;
+  const LogSlot floor_slot = root->checkpoint.point.next_slot;
   return floor_slot.term > applied_slot.term ? end : std::max(end, std::min(floor_slot, applied_slot));
 }
 

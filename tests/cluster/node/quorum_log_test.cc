@@ -271,6 +271,25 @@ TEST_F(QuorumLogTest, WritesMoveFromAVerySlowStoreToTheLogNodes) {
   EXPECT_EQ(read_stored_root().term, 1);
 }
 
+TEST_F(QuorumLogTest, SuccessorNeedsNoLostSegmentFromJustBeforeTheGeneration) {
+  configure_log_nodes({});
+  ASSERT_TRUE(wait_for_members(0));
+  wait_for_checkpoint();
+  run_for(2s);
+  inject_fault(0, kPut, "packs/", kFailRequest);
+  write_rows(1);
+  run_for(2s);
+  const std::string lost_key = list_keys(kFirstTermLog).back();
+  configure_log_nodes({0, 1, 2});
+  ASSERT_TRUE(run_until([&] { return read_stored_root().generation.is_open(); }));
+  const Position position = put_row(make_key(row_count_++), "value");
+  ASSERT_TRUE(run_until([&] { return get_snapshot(1)->point.position == position; }));
+  get_node(0).crash();
+  get_bucket().delete_object(lost_key);
+  wait_for_takeover(1);
+  expect_all_rows(1);
+}
+
 TEST_F(QuorumLogTest, PowerLossOfAllMachinesLosesNothing) {
   write_unstored_rows();
   for (SimulatedNode& node : get_cluster().get_nodes()) node.crash();
