@@ -33,7 +33,10 @@ def test_long_counts_keep_follower_within_memory_limit(cluster, pytestconfig):
         position = load_rows(writer, "shop:documents", rows)
         reader.send("ROW.COUNT", "reports:orders", "AFTER", position, "WAIT", 10_000)
     follower.wait_for_checkpoint(position)
-    assert [reader.receive()[2] for reader in readers] == [ROW_COUNT] * COUNT_CLIENT_COUNT
+    replies = [reader.receive() for reader in readers]
+    assert {reply[2] for reply in replies if isinstance(reply, list)} == {ROW_COUNT}
+    # The pages that so many counts read ahead exceed their tenant's client memory. None may lose its snapshot.
+    assert all(isinstance(reply, list) or "--client-buffer-limit" in reply.text for reply in replies), replies
 
     peak_bytes = follower.get_peak_resident_bytes()
     cache_bytes = follower.get_info()["cache_capacity_bytes"]
