@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.repair import assert_primary_refuses_to_start, damage_object, repair_database
+from harness.repair import assert_primary_refuses_to_start, damage_object, list_database_objects, repair_database
 from harness.transfer import read_tables, run_successfully
 from harness.waiting import wait_until
 
@@ -75,3 +75,24 @@ def test_lost_last_segment_of_a_repair_is_detected_and_copied_again(cluster):
     assert copied_key in assert_primary_refuses_to_start(cluster)
     assert copied_key in repair_database(cluster, loses_data=True)
     assert read_tables(cluster.start_primary().connect())[b"t"].keys() == {b"1", b"2"}
+
+
+def test_second_repair_does_not_restore_a_discarded_checkpoint(cluster):
+    primary = start_primary_after_last_checkpoint(cluster)
+    _, (_, lost_key), (position, _) = write_rows(cluster, primary, "123")
+    earlier_keys = cluster.store.list_objects("checkpoints/").keys()
+    primary.kill()
+    primary = cluster.start_primary(checkpoint_interval="100ms")
+    primary.wait_for_checkpoint(position)
+    primary.kill()
+    cluster.start_primary(checkpoint_interval="1h").kill()  # Its backup of the root has that checkpoint.
+    later_keys = list_database_objects(cluster).keys() - earlier_keys
+    bodies = {key: cluster.store.get_object(key) for key in later_keys if key.startswith("checkpoints/")}
+    for key in [lost_key, *bodies]:
+        cluster.store.delete_object(key)
+    repair_database(cluster, loses_data=True)
+    cluster.store.delete_object(max(key for key in cluster.store.list_objects("checkpoints/") if ".catalog" in key))
+    for key, body in bodies.items():
+        cluster.store.put_object(key, body)
+    run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
+    assert read_tables(cluster.start_primary().connect())[b"t"].keys() == {b"1"}

@@ -79,6 +79,12 @@ std::vector<Root> list_candidates(const StoreInventory& inventory) {
     if (std::optional<Root> root = rebuild_root(inventory, {name.second, name.first}))
       candidates.push_back(std::move(*root));
   }
+  // A backup of the root can name a checkpoint that a repair has discarded.
+  std::erase_if(candidates, [&](const Root& root) {
+    return std::ranges::any_of(newest.origins, [&](const CopyOrigin& origin) {
+      return origin.get_gap().skips_position(root.checkpoint.point.position);
+    });
+  });
   for (Root& root : candidates) root.origins = newest.origins;
   const auto get_name = [](const Root& root) {
     return std::pair(get_checkpoint_order(root), root.catalog_checkpoint_id);
