@@ -28,3 +28,19 @@ No read failed. Writes that commit in the store had a median of 105 to 109 ms on
 | GETs of the store, per second | 17.7, 17.5, 17.9 | 20.3, 20.0, 19.7 |
 
 No write failed. The reads during adoptions were slower in all three runs. They are few, and the cause was not examined.
+
+## The fixes of memory, isolation and outages
+
+e0b71578 alternated with cee88a8c. The third pair of runs had up to 12% steal time, so its latencies say nothing. No request failed, and no answer was wrong.
+
+| Scenario | Measure | e0b71578 | cee88a8c |
+| --- | --- | --- | --- |
+| `ssd --phases shop --data-mib 3072`, 15 s, a tenant for each merchant | Direct p99, ms | 0.51, 0.53, 0.46 | 0.51, 0.47, 1.5 |
+| | Direct reads per core and second | 11,337, 11,253, 11,368 | 11,281, 11,336, 11,327 |
+| | Routed p99, ms | 0.68, 0.67, 0.59 | 0.82, 0.65, 8.4 |
+| `commit`, 10 s | Write median, ms | 0.73, 0.70, 0.65 | 0.79, 0.72, 1.24 |
+| | Write p99, ms | 3.2, 2.8, 2.7 | 3.1, 2.8, 6.1 |
+| `checkpoint-rate`, 60 s | Checkpoints a second | 1.00, 1.00, 0.88 | 1.00, 1.00, 0.98 |
+| | Mean duration, ms | 753, 675, 918 | 672, 658, 871 |
+
+The two undisturbed pairs show no cost for direct reads, and commits that are 3 and 8% slower, which is within the old build's own range of 12%.
