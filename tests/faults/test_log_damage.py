@@ -7,7 +7,6 @@ import pytest
 
 from harness.client import WAIT, get_error_code
 from harness.cluster import Cluster
-from harness.process import Process
 from harness.releases import start_released_primary
 from harness.repair import list_root_backups
 from harness.request_gate import start_request_gate
@@ -449,29 +448,6 @@ def test_primary_restores_a_root_that_its_own_late_update_replaced(cluster):
     cluster.page_store.set_faults({"fault": "ignore_if_match", "key_contains": "/root"})
     assert primary.store_proxy.is_holding_request
     primary.store_proxy.heal()
-    wait_until(lambda: not primary.is_running() or "restored" in primary.read_log(), "the primary reacts")
-    cluster.page_store.set_faults()
-    assert primary.is_running(), primary.read_log()
-    follower.wait_for_checkpoint(client.write("ROW.PUT", "t", "after", "value"))
-    assert count_rows(cluster.start_follower()) == 4
-
-
-def test_primary_restores_a_root_that_a_late_update_of_a_tool_replaced(cluster):
-    primary = cluster.start_primary()
-    follower = cluster.start_follower()
-    client = primary.connect()
-    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
-    gate = start_request_gate(cluster)
-    gate.hold_from("PUT", "/root")
-    arguments = [cluster.binary, "history", "--store", format_store_url(gate.port), "--keep", "1h"]
-    tool = cluster.own_process(Process(arguments, cluster.directory / "history.log"))
-    gate.wait_until_holding()
-    tool.kill()
-    for key in range(3):
-        follower.wait_for_checkpoint(client.write("ROW.PUT", "t", key, "value"))
-
-    cluster.page_store.set_faults({"fault": "ignore_if_match", "key_contains": "/root"})
-    gate.release_requests()
     wait_until(lambda: not primary.is_running() or "restored" in primary.read_log(), "the primary reacts")
     cluster.page_store.set_faults()
     assert primary.is_running(), primary.read_log()

@@ -1,4 +1,4 @@
-"""All running nodes exit if the store ignores the condition of a late root update while no primary runs."""
+"""All running nodes exit if the store ignores the condition of a late root update that the primary has not sent."""
 
 import pytest
 
@@ -14,7 +14,6 @@ def test_nodes_keep_running(cluster, has_trigger):
     outdated_root = cluster.store.get_object("root")
     for index in range(2):
         nodes[1].wait_for_checkpoint(client.write("ROW.PUT", "orders", index, "paid"))
-    nodes.pop(0).kill()
     if has_trigger:
         cluster.store.put_object("root", outdated_root)
 

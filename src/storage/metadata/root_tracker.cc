@@ -19,7 +19,7 @@ namespace {
 // A "not found" may come from a proxy or a restarting store, and a root from a late update is about to be restored by
 // the primary. Neither ends the node unless this many consecutive reads find it, which take about 3 s.
 constexpr int kMaxRegressedReadCount = 12;
-constexpr size_t kMaxSingleUpdateCount = 1024;
+constexpr size_t kMaxRepeatedVersionCount = 1024;
 // A root is repaired once no read of it has succeeded for this long.
 constexpr Duration kRepairDelay = 1s;
 
@@ -104,8 +104,9 @@ Task<Result<StoredRoot>> wait_for_later_term(const RootTracker& roots, Term term
   co_return make_conflict_error(*roots.get_newest_root());
 }
 
-std::pair<uint64_t, uint64_t> identify_update(const Root& root) {
-  return {root.version, compute_hash(encode_object(root))};
+void append_version(std::deque<uint64_t>& versions, uint64_t version) {
+  if (versions.size() == kMaxRepeatedVersionCount) versions.pop_front();
+  versions.push_back(version);
 }
 
 }  // namespace
@@ -178,17 +179,13 @@ LogSlot RootTracker::get_own_first_slot() const {
 }
 
 // A rollback of the whole prefix can begin with the root, and must not be undone. So the primary restores its own term
-// only over an update that may have had a late attempt: a tool's, or one that it has repeated. Other nodes cannot know
-// that, and wait for it.
+// only over an update that it may have sent twice. Other nodes cannot know that, and wait for it.
 bool RootTracker::may_be_late_update(const Root& stored, const Root& known) const {
   if (stored.database_id != known.database_id) return false;
   if (stored.term != known.term) return stored.term < known.term;
   if (stored.primary_nonce != known.primary_nonce || stored.version >= known.version) return false;
   const MutexLock lock(mutex_);
-  if (own_first_slot_.term != known.term) return true;
-  const bool is_forgotten =
-      single_updates_.size() == kMaxSingleUpdateCount && stored.version < single_updates_.front().first;
-  return !is_forgotten && std::ranges::count(single_updates_, identify_update(stored)) == 0;
+  return own_first_slot_.term != known.term || std::ranges::count(repeated_versions_, stored.version) > 0;
 }
 
 Task<bool> RootTracker::is_next_term_empty(Term term) {
@@ -298,11 +295,9 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     const uint64_t retry_count = store_.get_traffic().retry_count;
     Result<std::string> etag = co_await put_root(root, expected.etag);
     // The count includes the retries of other requests.
-    if (etag && store_.get_traffic().retry_count == retry_count) {
-      const auto single_update = identify_update(root);
+    if (!etag || store_.get_traffic().retry_count != retry_count) {
       const MutexLock lock(mutex_);
-      if (single_updates_.size() == kMaxSingleUpdateCount) single_updates_.pop_front();
-      single_updates_.push_back(single_update);
+      append_version(repeated_versions_, root.version);
     }
     if (etag) {
       StoredRoot stored{std::move(root), std::move(*etag)};

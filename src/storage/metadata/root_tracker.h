@@ -76,8 +76,7 @@ class RootTracker {
   std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const StoredRoot> last_stored_ ABSL_GUARDED_BY(mutex_);  // The newest one with a known ETag.
   uint64_t last_sent_version_ ABSL_GUARDED_BY(mutex_) = 0;                 // By replace_root().
-  // The version and the hash of the last roots that replace_root() has stored with a single attempt.
-  std::deque<std::pair<uint64_t, uint64_t>> single_updates_ ABSL_GUARDED_BY(mutex_);
+  std::deque<uint64_t> repeated_versions_ ABSL_GUARDED_BY(mutex_);         // The last whose PUTs may still be applied.
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   TimePoint ages_time_ ABSL_GUARDED_BY(mutex_);  // When the ages of `newest_` were first seen.
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
