@@ -12,6 +12,7 @@ from harness.waiting import TIMEOUT_S, wait_until
 
 BUCKET = "fstore"
 PREFIX = "database"
+TCP_CLOSE_WAIT = "08"  # In /proc/net/tcp.
 
 
 def format_store_url(port: int) -> str:
@@ -104,6 +105,15 @@ class PageStore(Store):
         """Replaces the fault rules, which releases stalled requests."""
         status, body = self._send_request("PUT", "/_faults", json.dumps({"seed": seed, "rules": rules}))
         assert status == 200, body
+
+    def remove_faults_after_kill(self) -> None:
+        """A killed process's last request can still be in its socket, and must get the fault too. None may stall."""
+        wait_until(lambda: not self._has_half_closed_connection(), "the store has closed the ended connections")
+        self.set_faults()
+
+    def _has_half_closed_connection(self) -> bool:
+        sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+        return any(fields[1].endswith(f":{self.port:04X}") and fields[3] == TCP_CLOSE_WAIT for fields in sockets)
 
     def wait_for_injections(self, injection_count: int) -> None:
         """Returns once each rule has injected `injection_count` faults."""
