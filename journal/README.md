@@ -179,6 +179,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [The commits behind the figures](measured-commits.md)
 - [Where the time goes](where-the-time-goes.md)
 - [An hour at the peak, with faults](peak-soak.md)
+- [The soak and the run at 4 TB, for version 0.6.0](many-machines-0.6.0.md)
 
 ## Tests and reviews
 

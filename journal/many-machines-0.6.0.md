@@ -61,3 +61,26 @@ A tenth of the reads have `LATEST`, which crosses the network, so the p99 is the
 - **Checkpoints also slow down on a busy link.** In minutes 4 to 9 they came every 2 to 10 s. Once packs are old enough to be rewritten, the primary reads 60 MB/s from the store and writes 75, for 14 MB/s of log.
   In a trace of 15 s, each checkpoint's 1.7 s were mostly those transfers, while the tunnel's thread was 81% busy and the flush threads about 10%. A primary with a disk cache of its own was not tried.
 - The largest disk cache grew by a quarter. The earlier soak's stayed between 12.7 and 14.1 GB, so it may only have been approaching that level.
+
+## 4 TB
+
+**All 10.9 million answers were checked, and none was wrong. But 6.4% of the reads failed at an eighth of the brief's rate,** where [the first such run](where-the-time-goes.md#the-main-job-at-full-size) failed none.
+These machines had far more steal time. The two builds did not alternate, so a regression is neither shown nor excluded.
+
+The commit was 111cd3e5, with the default history and a tenant for each merchant. There were 5,000 reads/s per follower through routers, 10,000 writes/s and 20 schema changes/s.
+The reads began when the coverage had reached 100% and all followers were ready. Their warm-up had 120 s, half of the first run's.
+
+| Phase | Measured | The limit, as in the first table | Half; 90%; the last | Time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Import | 509 s | About 360 s: **1.4 times** | 378; 450; 509 s | 95% computing, 5% steal time | 7 to 19% steal time, and a fifth fewer bytes a second |
+| Filling 118 empty disks | 603 s | About 135 s: **4.5 times** | 317; 462; 603 s | 40% computing and sending, 21% steal time, 37% idle | Two of the last three had 35% steal time |
+| Until the followers are ready | 603 s | The same | 602; 603; 603 s | 76% idle | The last disk |
+| 120 s without a fault | Typical read 213 ms. **305,038 of 4.8 million failed,** nearly all with `UNAVAILABLE`. No write failed, and their median was 21 ms. | Two round trips. A null server on a follower's machine took **102 ms** in the same seconds, and 283 at the p99. Before the load, that p99 was 16 ms. | | The mean read took 264 ms in its router. In a follower, 99 ms were behind earlier requests, 23 for a peer, 9 for the store, 2 for a proof and 0.24 computing. The followers' machines had **29% steal time,** and were 33% idle. | A standing queue in the followers' tunnels, at 40,000 packets/s |
+| The primary loses its power | Writes failed in two seconds, 16,443 in all. The takeover took 0.5 s after the timeout. | 1 s of silence, and three PUTs | | | |
+
+The followers adopted 1.0 checkpoints a second, and were at most 6 behind. Their memory had grown to 6 GiB of its 20, so the caches were still filling.
+
+**Not explained:** a follower sent 8,600 requests a second to its peers for 4,400 reads, and received 37 MB/s from them. Only 42% of the reads waited for a peer, and hedges were negligible. The rest may be the warming of checkpoints,
+the loading of the index, or probes. The first run's records no longer exist, so I could not compare that count. It should be counted for both versions on one machine, with cache-only nodes.
+
+The soak and its trial runs cost 145 core-hours, and this run 161.
