@@ -15,3 +15,4 @@
 **Cost.** Two or three GETs, if a later manifest is unreadable. If the store loses or damages the unpublished manifest of a checkpoint without a segment, and no write has followed, a start needs `fstore repair`.
 
 **Test.** `test_late_backup_marker_does_not_vouch_for_an_outdated_root` in `tests/faults/test_ignored_conditions.py`.
+`test_primary_starts_despite_a_damaged_unpublished_manifest_without_a_segment` shows the cost, as an expected failure.

@@ -7,6 +7,7 @@ import pytest
 from harness.repair import (
     REFUSED_BACKUPS,
     delete_log_without_backup,
+    repair_database,
     start_primary_without_backups,
 )
 from harness.transfer import SHORT_RETENTION, generate_tables, start_command
@@ -132,6 +133,34 @@ def test_undeliverable_unpublished_manifest_without_a_segment_does_not_block_a_s
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
     follower = cluster.spawn_node("follower")
     wait_until(lambda: follower.has_info(state="serving"), "the follower serves", 20)
+
+
+NEEDS_REPAIR = pytest.mark.xfail(reason="an outdated root leaves the same objects", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("is_repaired", [True, pytest.param(False, marks=NEEDS_REPAIR)])
+def test_primary_starts_despite_a_damaged_unpublished_manifest_without_a_segment(cluster, is_repaired):
+    primary = cluster.start_primary()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "key", "value", "deleted", "value"))
+    primary.wait_for_checkpoint(client.write("ROW.DEL", "t", "deleted"))
+    published_key = get_last_manifest_key(cluster)
+    cluster.page_store.set_faults(ROOT_PUT_STALL)
+    purge = start_command(cluster, "purge")  # It causes a checkpoint without a segment.
+    wait_until(lambda: get_last_manifest_key(cluster) != published_key, "the next manifest is stored")
+    cluster.page_store.wait_for_injections(1)
+    purge.kill()
+    primary.kill()
+    cluster.page_store.remove_faults_after_kill()
+    cluster.store.put_object(get_last_manifest_key(cluster), b"damaged")
+    if is_repaired:
+        repair_database(cluster)
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "fstore repair" in node.read_log() or "primary of term" in node.read_log(), "the node decides")
+    assert "primary of term" in node.read_log()
+    node.wait_until_primary()
+    assert node.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"key"]
 
 
 def test_follower_starts_before_the_root_put_of_a_checkpoint_despite_stalled_log_listings(cluster):
