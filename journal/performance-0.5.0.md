@@ -153,6 +153,7 @@ The next scenarios ran at the same time, on three disjoint sets of CPUs, and sha
 | --- | --- |
 | `store-outage --memory-mib 4096` | No failure. During the outage the write p99 was 7.8 ms in the median second and 49 in the worst; afterward 6.5 and 36. The worst second's read p99 was 4.0 ms. |
 | `bill --write-rates 100 10000 --seconds 20` | $182 and $174 a month: 11.5 and 10.6 PUTs, 0.2 and 0.4 listings, and 29 and 30 GETs a second |
+| `bill --seconds 20 --data-mib 128 --memory-mib 512` at 10,000 writes/s, in an earlier run on four saturated CPUs | $130 a month (8 PUTs and 23 GETs a second), probably lowered by the saturation. Without log nodes, $1,312 (75 and 319). |
 | `standby --seconds 20` | At 10,040 writes/s: a lag of at most 0.86 s, 0.32 s lost, writes after 1.18 s |
 | `failover --events kill pause --rounds 3` | Seconds without a commit, direct and routed. Killed: 0.55, 0.57; 0.40, 0.41; 0.39, 0.39. Paused: 1.28, 1.29; 1.42, 1.45; 1.38, 1.39. Through the router one write of the probe failed each time. |
 

@@ -125,7 +125,7 @@ void add_router_options(CLI::App& command, RouterArguments& arguments) {
 
 void add_router_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<RouterArguments>();
-  CLI::App& command = *app.add_subcommand("router", "Give clients one address that hides the failure of any node");
+  CLI::App& command = *app.add_subcommand("router", "Give clients one address for all reads and writes");
   command.footer(R"(Examples:
   fstore router --nodes 127.0.0.1:7401,127.0.0.1:7402 --listen 127.0.0.1:7399
   fstore router --config /etc/fstore/fstore.conf --zone east --metrics-listen 127.0.0.1:9399)");
