@@ -6,6 +6,9 @@
 
 **Cause.** The test lets PUTs of segments fail, writes on the log nodes, kills the primary and removes the fault. The primary's PUT can then still be in its socket, and the store can handle the removal first.
 
-With the store paused across the kill, that happened in 7 of 8 runs, and in none of 8 with the fix.
+**Fix.** About 30 tests have that sequence, and more list or change objects right after a kill, while the store may still be syncing the dead node's PUT.
+After any process has exited, the harness's next request to a store, `set_faults()` included, first waits until the store has closed the connections that their clients have ended.
+`kill()` itself does not wait, so several nodes still die together. No assertion has changed.
 
-**Fix.** `PageStore.remove_faults_after_kill()` first waits until the store has closed the connections that their clients have ended. Five places with that sequence use it, and no assertion has changed.
+With the store paused across the kill, 8 of 8 runs fail without that wait, and none with it.
+Not covered: requests that are still in a proxy, and a store that has had a hanging `late_put`, whose purpose is that race.

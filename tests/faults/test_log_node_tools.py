@@ -42,7 +42,7 @@ def crash_after_unstored_write(cluster, primary):
     cluster.page_store.set_faults(FAIL_SEGMENTS)
     primary.connect().write("ROW.PUT", "orders", "2", "unstored")
     primary.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
 
 
 def scan_orders(node):
@@ -222,7 +222,7 @@ def test_repair_of_the_root_finds_the_writes_on_the_log_nodes(cluster, lost_coun
     wait_until(lambda: len(list_holders(cluster)) == 3, "each log node has the row")
     for node in [primary, *cluster.log_nodes[:lost_count]]:
         node.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
     damage_object(cluster, "root")
     assert "adds the later writes of the log nodes" in repair_database(cluster, loses_data=lost_count == 2)
     assert scan_orders(cluster.start_primary()) == [b"stored", SECRET]
@@ -236,7 +236,7 @@ def test_repair_of_the_root_ignores_a_generation_whose_overlap_has_not_finished(
         writer.write("ROW.PUT", "orders", key, key)
         time.sleep(0.3)  # The next write starts another segment.
     primary.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
     for node in cluster.log_nodes:
         state = dict(field.split("=") for field in node.get_info()["generation0"].split(","))
         old_id = get_generation_id(node)

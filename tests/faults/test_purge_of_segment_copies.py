@@ -25,7 +25,7 @@ def test_purge_under_a_released_primary_erases_segment_copies(cluster, released_
     node.restart()
     node.wait_for_info(term=2)
     node.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
     node.restart()
     node.wait_until_primary()
     assert node.stop() == 0

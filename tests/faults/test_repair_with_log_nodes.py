@@ -62,7 +62,7 @@ def test_member_with_an_empty_disk_does_not_prove_that_no_write_is_lost(cluster,
     cluster.page_store.set_faults(FAIL_SEGMENTS)
     primary.connect().write("ROW.PUT", "orders", "1", "unstored")
     primary.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
     first.kill() if has_intact_member else replace_disk(cluster, first)
     replace_disk(cluster, second)
     restart_log_node(third)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import ClassVar
 
 from harness.waiting import TIMEOUT_S
 
@@ -45,6 +46,8 @@ def run_program(*arguments: object, standard_input: str = "") -> subprocess.Comp
 
 class Process:
     """A restartable child process that appends its output to `log_path` and exits with the test runner."""
+
+    exit_count: ClassVar[int] = 0  # The exits that wait_for_exit() has seen, of all instances.
 
     def __init__(self, arguments: Sequence[object], log_path: Path, environment: Mapping[str, str] = {}) -> None:
         self.arguments = [str(argument) for argument in arguments]
@@ -90,7 +93,9 @@ class Process:
 
     def wait_for_exit(self, timeout_s: float = TIMEOUT_S) -> int:
         self._is_exit_expected = True
-        return self.popen.wait(timeout_s)
+        status = self.popen.wait(timeout_s)
+        Process.exit_count += 1
+        return status
 
     def send_signal(self, signal_number: int) -> None:
         self.popen.send_signal(signal_number)

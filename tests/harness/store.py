@@ -6,13 +6,12 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from harness.ports import LOOPBACK, format_address
+from harness.ports import LOOPBACK, format_address, list_half_closed_client_ports
 from harness.process import ACCESS_KEY, SECRET_KEY, Process
 from harness.waiting import TIMEOUT_S, wait_until
 
 BUCKET = "fstore"
 PREFIX = "database"
-TCP_CLOSE_WAIT = "08"  # In /proc/net/tcp.
 
 
 def format_store_url(port: int) -> str:
@@ -25,9 +24,27 @@ class Store(Process):
     def __init__(self, port: int, arguments: list[object], log_path: Path, environment: dict[str, str]) -> None:
         super().__init__(arguments, log_path, environment)
         self.port = port
+        self._drained_exit_count = Process.exit_count
+
+    def _drain_ended_connections(self) -> None:
+        """After the exit of a process, waits until the store has answered or dropped that process's last requests.
+
+        They can still be in a socket or on their way to the disk, and would race with the test's next request.
+        """
+        if (exit_count := Process.exit_count) == self._drained_exit_count:
+            return
+        if client_ports := list_half_closed_client_ports(self.port):
+            description = f"{self} has closed the connections from ports {client_ports}"
+            wait_until(lambda: client_ports.isdisjoint(list_half_closed_client_ports(self.port)), description)
+        self._drained_exit_count = exit_count
+
+    @property
+    def _s3(self) -> Any:
+        self._drain_ended_connections()
+        return self._s3_client
 
     @cached_property
-    def _s3(self) -> Any:
+    def _s3_client(self) -> Any:
         # Benchmarks start a store on machines that lack this package.
         import botocore.config
         import botocore.session
@@ -97,23 +114,22 @@ class PageStore(Store):
     def __init__(self, binary: Path, port: int, directory: Path, options: list[str]) -> None:
         arguments = [binary, "page-store", *options]
         super().__init__(port, arguments, directory / "page-store.log", {})
+        self._has_had_hanging_late_put = False
 
     def wait_until_serving(self) -> None:
         wait_until(lambda: self._send_request("GET", "/_faults"), "the page store serves")
 
     def set_faults(self, *rules: dict[str, Any], seed: int = 0) -> None:
-        """Replaces the fault rules, which releases stalled requests."""
+        """Replaces the fault rules, which releases stalled requests. A killed process's requests get the old rules."""
+        self._drain_ended_connections()
+        self._has_had_hanging_late_put |= any(rule["fault"] == "late_put" and rule.get("hang") for rule in rules)
         status, body = self._send_request("PUT", "/_faults", json.dumps({"seed": seed, "rules": rules}))
         assert status == 200, body
 
-    def remove_faults_after_kill(self) -> None:
-        """A killed process's last request can still be in its socket, and must get the fault too. None may stall."""
-        wait_until(lambda: not self._has_half_closed_connection(), "the store has closed the ended connections")
-        self.set_faults()
-
-    def _has_half_closed_connection(self) -> bool:
-        sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
-        return any(fields[1].endswith(f":{self.port:04X}") and fields[3] == TCP_CLOSE_WAIT for fields in sockets)
+    def _drain_ended_connections(self) -> None:
+        # A hanging late_put keeps its connection for `delay_ms`, and is meant to race with later requests.
+        if not self._has_had_hanging_late_put:
+            super()._drain_ended_connections()
 
     def wait_for_injections(self, injection_count: int) -> None:
         """Returns once each rule has injected `injection_count` faults."""
