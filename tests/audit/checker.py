@@ -15,6 +15,7 @@ SNAPSHOT_TIMEOUT_S = 2
 # Allows for the scheduling delays of a loaded machine. The longest store outage exceeds the sum.
 WRITE_TIMEOUT_MARGIN_S = 5
 ROUTED_WRITE_TIMEOUT_S = 4  # What docs/router.md promises after a failure of the primary.
+ROUTED_SWITCHOVER_TIMEOUT_S = 10.5  # In a planned switchover, a router waits 10 s for a primary instead of 3.5 s.
 MAX_POSITION = 2**53 - 1
 ALLOWED_CODES = {
     "read": {"OK", "NOTABLE", "BEHIND", "STALE", "LOADING", "UNAVAILABLE", "EXPIRED"},
@@ -36,6 +37,7 @@ class History:
     router_ports: set[int] = field(default_factory=set)
     faults: list[tuple[float, float]] = field(default_factory=list)  # From the start of each to the recovery.
     switchovers: list[tuple[float, float]] = field(default_factory=list)  # The planned ones, without any other fault.
+    promotion_times: list[float] = field(default_factory=list)  # Of each planned switchover, also during faults.
     empty_windows: list[tuple[float, float]] = field(default_factory=list)  # After `fstore history --keep 0`.
 
 
@@ -226,11 +228,19 @@ class Checker:
                     for port, start, end in self._history.pauses
                     if port == operation.node_port
                 )
-                limit_s = WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S
-                if self._is_routed(operation):
-                    limit_s = ROUTED_WRITE_TIMEOUT_S
+                limit_s = self._get_write_timeout(operation)
                 is_timely = operation.reply_time - start_time - paused_s <= limit_s
                 self._verdict.record_check("write_timeout", is_timely, operation, f"a reply in {limit_s} s")
+
+    def _get_write_timeout(self, operation: Operation) -> float:
+        if not self._is_routed(operation):
+            return WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S
+        overlaps_switchover = any(
+            start <= time <= operation.reply_time and max(time, operation.send_time) <= end
+            for start, end in self._history.faults
+            for time in self._history.promotion_times
+        )
+        return ROUTED_SWITCHOVER_TIMEOUT_S if overlaps_switchover else ROUTED_WRITE_TIMEOUT_S
 
     def _check_commit_order(self) -> None:
         positions = set()

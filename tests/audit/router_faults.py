@@ -143,6 +143,7 @@ class RouterAudit(Audit):
 
     def _promote_follower(self, primary: Node) -> None:
         candidate = self._random.choice([node for node in self._candidates if node is not primary])
+        self._history.promotion_times.append(time.monotonic())
         with self._access.connect_client(candidate.port) as client:
             client.call("PROMOTE")
 
@@ -152,6 +153,7 @@ class RouterAudit(Audit):
 
     def _switch_by_termination(self) -> None:
         def restart_gracefully(primary: Node) -> None:
+            self._history.promotion_times.append(time.monotonic())
             assert primary.stop() == 0, f"{primary} failed on SIGTERM"
             primary.restart()
 

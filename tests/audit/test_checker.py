@@ -191,3 +191,13 @@ def test_diverged_outside_a_gap_is_detected(token, later_position, is_violation)
         Operation(get(), None, 1, "reader", 4, 5, "OK", later_position),
     ]
     assert list(Checker(History(operations)).check_history().violations) == ["error_code"] * is_violation
+
+
+@pytest.mark.parametrize(
+    ("promotion_time", "duration_s", "is_violation"),
+    [(21, 5, False), (21, 11, True), (1, 3.9, False), (1, 5, True), (29, 5, True)],
+)
+def test_routed_write_may_wait_longer_only_in_a_planned_switchover(promotion_time, duration_s, is_violation):
+    write = Operation(Request([("ROW.DEL", TABLE, b"key")]), None, 9, "writer", 20, 20 + duration_s, "OK", 1)
+    history = History([write], router_ports={9}, faults=[(0, 10), (19, 30)], promotion_times=[promotion_time])
+    assert list(Checker(history).check_history().violations) == ["write_timeout"] * is_violation
