@@ -137,3 +137,14 @@ instead of a quarter. All waits of a read share one timeout. In one run, the slo
 - The bound of resident memory is tested, not proven. The account does not see the gaps that a coalesced GET reads
   between pages, TLS buffers, or memory that the allocator retains. `IMPORT.COMMIT` is reserved by an estimate of eight
   times its size, and corrected after it is decoded.
+
+## The shares in version 0.6.0
+
+`--client-buffer-limit` is divided as follows.
+
+| Share | For | When it is used up |
+| --- | --- | --- |
+| 3/8 | Requests that need over 256 KiB, and smaller ones that do not fit below | A [tenant](../docs/tenants.md) may hold three times what remains free. Its connections that need at most 1/32 of this share (3 MiB) may go on to seven times, so they do not wait for its slow receivers. One connection at a time may exceed that and the share, so any request within the limits above can finish; its tenant's others then hold as much as remains free. Tenants take turns at this. Within one, small requests go first, then those that have arrived completely, and the oldest of each kind. |
+| 1/8 | Replies and unanswered writes of connections that have exceeded the first share, so that the next can start, and the old values that writes return | The next connection waits until they are sent or answered. |
+| 3/8, divided among the threads | Smaller requests, which therefore do not wait for large ones | They use the first share. Cached reads need neither. |
+| 1/8 | The pages that writes read, about 16 MiB per transaction at a time, and their old values until these fit in the second share | The write waits, within its timeout. So a pipeline of `GETDEL` commits at the pace of its receiver. |

@@ -49,3 +49,19 @@ replies behind it.
 A cgroup grants its operations at the start of each 100 ms, and a request that misses them waits in the kernel. Pacing the reads just below the
 measured rate would avoid that. It was rejected on paper: finding out that the limit is gone takes a stall, so the pace would rise slowly, and
 refuse reads for seconds after each slow period.
+
+## The limits in version 0.6.0
+
+A reader thread submits its `O_DIRECT` reads in batches through Linux AIO, and reaps them itself. The kernel's page
+cache is not used. The pages of one `ROW.MGET`, scan or pipeline are read together. Reads that the kernel cannot start
+without blocking, and those over 256 KiB, use threads. So do all reads, with a warning, if the file system has no direct I/O or
+`io_setup` fails; a node needs 64 of `fs.aio-max-nr` for each reader thread. While there are reads, each write of 256 KiB is
+followed by a pause of the same duration, up to 1 ms. While clients read, a checkpoint's packs are also written evenly over one second, unless other packs
+wait for their buffers. Older packs that are copied between members then have one request of up to 128 KiB at a time in each device.
+
+The node keeps its requests below three quarters of the device's `nr_requests`, because Linux blocks a thread that submits
+to a full queue. It assumes 128 where the file system names no device, as btrfs does. If another program fills the queue, a standby thread
+takes over the blocked reader's work within about 11 ms, and submits the reads of the next 5 s. Further reads wait
+in each thread's fair queue, where they hold no buffer. Under [overload](../docs/caching.md#overload), the device gets only as many
+as it completes in about 2 ms. Concurrent misses of a page on one thread share a read. A thread's buffers take at most
+2 MiB; a read of over 32 KiB counts as its client's memory. Pages over 256 KiB are read and verified on the fetch thread.

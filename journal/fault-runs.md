@@ -1,8 +1,8 @@
 # Fault runs on separate machines
 
 **Problem.** The fault suite and the simulation share one kernel, one clock and one page cache, so they cannot show what
-a real power loss, a real partition or a replaced machine does. The method is in
-[docs/testing.md](../docs/testing.md).
+a real power loss, a real partition or a replaced machine does. The method is
+[at the end](#method-and-results-of-run-3).
 
 Hardware: AMD EPYC virtual machines with 4 GiB per core; 8 cores each for the store and the generator, 6 for each of
 four nodes. Their network is a userspace tunnel with one thread per machine and a round trip of at least 2 ms.
@@ -93,3 +93,46 @@ after the store resumed until 35 s later.
 
 - After a partition of 14 s healed, one follower refused fresh reads for at least 8 s more, and then restarted from the
   newest checkpoint. Its adoption was waiting for a page fetch to time out.
+
+## Method and results of run 3
+
+These runs used [builds before version 0.1.0](measured-commits.md), on
+AMD EPYC virtual machines with 3 to 8 cores and 4 GiB per core, with latency profile `s3`. A userspace tunnel connected the
+machines, which limits the load and dominates the read latency. The journal has the effects of a
+[killed primary](performance-0.2.0.md#kills-at-peak) and a [store outage](performance-0.2.0.md#store-outage).
+
+The page store, nine nodes and nine [generators](../docs/benchmarking.md#generators-on-several-machines) each have a machine. Three
+of the nodes can be the primary, and a loop restarts any process that exits. The workload is the
+[default](../docs/benchmarking.md#workload), with eight followers at 40,000 reads/s, except that 5% of the writes are appends.
+Nodes run with `--retention 10s --snapshot-timeout 5s --disk-cache 6GiB`, and the store has 8 GiB.
+
+```sh
+fstore bench --primary a:7401 --followers b:7401,c:7401 --read-rate 2000 --sessions 25 --append-percent 5 \
+  --duration 36m --history writes.history &
+fstore bench --null-target --followers b:7401 --read-rate 38000 --sessions 225 --duration 34m --history b.history  # each
+fstore check writes.history --retention 2h --reads b.history
+```
+
+A fault starts about every 25 s for 29 minutes, and clocks are up to 20 minutes off and jump.
+
+| Fault | Targets |
+| --- | --- |
+| Power loss, or SIGKILL | One node, the primary, all nodes, the store, all at once |
+| Pause of 5 to 25 s | A follower, the primary, all nodes, the store |
+| Partition of 8 to 15 s, also one-way | Between nodes, nodes and the store, nodes and clients |
+| Machine destroyed and replaced | One node |
+| Disk filled for 15 s | The store |
+
+| Measure | One run |
+| --- | --- |
+| Terms | 24 |
+| Answers checked | 568 million |
+| Writes acknowledged; indeterminate | 16.0 million; 1.89 million |
+| Violations, lost writes, crashes | 0 |
+| Slowest recovery of a node | 16.1 s |
+| Failed reads; failed writes | 16%; 27% |
+
+**Restarting all nodes under full load is [slow](performance-0.2.0.md#many-cold-followers).** After the last fault, a power loss
+of every node and the store, all nodes converged automatically. But checkpoints fell behind meanwhile, and the store filled up.
+That build stayed full. The current [recovery](../docs/operations.md#when-the-store-is-full), started on the same store, went from
+8.3 to 4.7 GB and accepted writes after two minutes.

@@ -89,3 +89,36 @@ beside 100 MiB/s of writes or more. So the case lies at this device's limit, whi
 
 **What remains of the regression is 8% more device reads than in 0.4.0,** for 7% fewer bytes. d15ec166 had 1.22 per read in another series, so they came with the later changes. My guess is the merges that [checkpoints now defer](slow-checkpoints.md#what-it-costs),
 which leave more small runs to probe. That was not tested.
+
+## The rules in version 0.6.0
+
+A member fetches a checkpoint's new packs first, and then up to 1,024 that it lacks of earlier checkpoints, the newest first. Packs without a copy in the zone and packs that peers hold then take turns, each in the
+order of their recent reads. The buffers take a sixteenth of `--memory-cache`, from 8 to 128 MiB (from 32 for new packs), and half as much again while new packs overtake others.
+
+**A pack that a peer holds is copied from a peer**, from the one that has recently sent least. Members that fill together use different
+orders, so they get most packs from each other. A node copies two old packs at a time.
+Every copy is checked against the pack's [checksum](../docs/storage-format.md#disk-cache) before it is stored. The sender of a damaged one verifies that pack
+and then others, and replaces those that are damaged.
+
+**One member of a zone downloads any other pack from the store**: the primary grants that to the first that asks, and refers the others to it.
+
+Nobody waits long for a slow member. A transfer is late after four times the recent median, and after the minimum below:
+
+| Late | After at least | Effect |
+| --- | --- | --- |
+| A copy from a peer | 0.4 s for a new pack, otherwise 1 s | The node asks another holder or the store, and avoids that peer for 5 s |
+| A download | 0.5 s if any waiting member needs it as a new pack, otherwise 5 s | The primary grants it to a second member. One that is repeatedly late downloads only for itself, until it is on time again. |
+| An owner's copy of a new pack | 0.7 s | Substitutes take that owner's new packs for 5 s |
+| The node's own disk, once its buffers are full | 0.5 s, or at once while it lacks earlier checkpoints | The node adopts without the remaining packs, and reads them from peers or the store until it has them |
+
+The primary limits the concurrent downloads of old packs over all zones. The limit rises until log writes take 1.3 times
+as long as without fills or most downloads take over 1 s, and is at least 1. On a store whose whole bandwidth one
+connection can use, that one download still delays writes. Prewarming waits for the fills instead of repeating them.
+With `--log-level debug` the primary logs the limit.
+
+While a member's fills wait over 1 s for their downloads, its clients' page requests get only a tenth of its share of the
+bandwidth, and reads beyond that [wait, time out or are refused](../docs/caching.md#overload). Otherwise they would displace the fills, and a fleet that has
+lost its disks under load would stay cold.
+
+A node adopts a checkpoint once it has the new packs that it owns in memory, and a peer has each of the others. It waits for its peers for at most half of the
+[warming time](../docs/caching.md#warm-handover).

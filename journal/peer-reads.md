@@ -75,3 +75,28 @@ behind them on their connections, 100 ms, for 3 to 7% more requests. It shows no
 of three runs were worse with it; other work on the machine moved the healthy p99 by more than that, so a quiet machine has to
 decide. No read failed. In the first run, which began seconds after the disks had been opened, 6 of 140,000 reads went to the
 store; in the others, none. A run in which a peer was killed had a p99 of 1.6 ms.
+
+## The rules in version 0.6.0
+
+Each thread measures the latency of every disk: the recent average, or the age of the oldest pending read if that is higher.
+
+| A copy | Effect on a client's read |
+| --- | --- |
+| Is on the node's own disk | It is used unless its latency exceeds twice the best peer's, plus 1 ms |
+| Is on a peer | Pages are spread over the peers within twice the best one's latency, plus 0.2 ms. A thread's concurrent reads of one page share a request. |
+| Is slower than that | It gets only probes, at most one every 10 ms, until it has recovered |
+| Takes twice as long as another is expected to, and 0.5 ms | The read also asks the other one. At most a tenth of the reads do that within their first 100 ms. |
+| Is absent | The read asks the next copy, up to four peers, and then the store |
+| Refuses an [open-loop](../docs/tenants.md#overload) client's read as overloaded | The read asks the next copy within the same tenth, and is otherwise [refused](../docs/caching.md#overload). It never asks the store. |
+| Is silent, or is a peer's that takes over 200 ms, and no other member has the pack | After 200 ms the read uses the store, and later reads do so at once. |
+| Has died | Pending reads go to the next member. The node tries to reconnect at least twice a second. |
+| Sends a page that fails verification | The read asks the next member. The peer checks its copy, and fills the pack again if it is damaged. |
+| Refuses the login, or uses another store | It is not used; see [security](../docs/security.md#peers). |
+
+While a connection's requests take over 2 ms longer than its fastest one, each waits for half of that excess, at most 6 ms, so that more
+of them share a message. That relieves a congested network. Nothing waits where another request is unlikely to follow in time.
+
+Each reader thread has one connection to every member. Fills, merges and warming have their own connections, which
+another thread serves; they tolerate 40 ms more from the own disk, and ask a second copy after 20 ms. A peer stops
+receiving a connection's requests while 4 MiB of its replies are pending. `--no-peer-hedging` is for measurements: a read
+then asks a second copy only after 100 ms.

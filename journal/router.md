@@ -138,3 +138,73 @@ queueing. In a profile with pipelines on a loaded machine, three quarters of the
   Two overloaded runs failed a check before this was fixed. Their messages were not kept, so the cause is inferred. Three later rounds of every
   fault at 60,000 reads/s on two overloaded followers (54b642b) passed all checks, and so did one with 0.4.0.
 - The first runs offered 40,000 reads/s to each of four followers on one device, which saturates at about 80,000 reads/s. Direct connections failed too.
+
+## Thresholds in version 0.6.0
+
+The [manual](../docs/router.md) describes the effects. These are the exact rules for reads, writes, trust and memory.
+
+**Affinity.** Rendezvous hashing gives each [tenant](../docs/tenants.md#which-tenant-a-request-belongs-to) two preferred followers, the same in all routers
+of a zone, so the followers' memories hold different rows. The first gets about nine tenths of its reads, and the second enough to cache the hottest
+rows. A tenant with over 1/128 of the reads is divided by table, and those reads go to whichever of the two has fewer, which evens out the load.
+`ROW.MGET` goes by its first table. A follower that is absent for under 2 minutes keeps its tenants, and the other one of each pair serves them.
+Without a router, the same reads cause about twice the device reads: size the disks for that.
+
+**Load.** The choice between the two is random, and also favors the one with fewer outstanding reads and the higher *weight*. A node's weight falls
+while over a tenth of its replies are late, down to 1/256. A restarted node has a tenth of its share 1 s after it is ready, and most of it after 3 s.
+Its weight is also at most its `warm_percent`.
+
+Affinity is only a preference. Reads go to other followers if both preferred ones are slow, or have over twice the others' load. For tenants with
+few reads, the second rule moves at most a tenth of all reads, because their rows are not cached elsewhere. A hot table can use all followers.
+
+**Overload.** A node is *full* once it reports that its reader threads or sockets have no idle time, and even its quickest replies are 0.75 ms late.
+A slow network or store alone therefore limits nothing. The router then limits the reads that it has outstanding there, and sends the rest to followers that are not full.
+If all have been full for 50 ms, it also uses the primary and the unready followers of its zone, as long as about 99% of their replies are in time. So a primary adds capacity only if it has the
+pages in its memory or on its disk. A backlog behind a disk, a peer or the store is not moved to the primary.
+
+The fleet is overloaded once the latency of reads has grown for half a second, and all followers are full or a short read of a client that keeps sending has taken 300 ms.
+The router then refuses the excess at once with `UNAVAILABLE the nodes are overloaded`, so that the reads that it accepts stay fast. Behind a disk, a peer or the store, it keeps them
+at about 20 ms, or at the lowest latency that leaves three quarters of the throughput. As [on a node](../docs/tenants.md#overload), it refuses only connections that keep sending without waiting for replies.
+It gives each tenant an equal share, without their weights. A node at 1.5 times its limit gets no reads of such connections at all.
+
+**Hedging.** A read is *late* after twice the 95th percentile of its kind on the median node, and at least 1 ms beyond the round trip. That limit takes 0.35 s to double, so a stall does not raise it.
+A late read is also sent to another node, the first answer counts, and the other attempt is cancelled. A read that a node refuses for overload is repeated once on another; one that a
+tenant's limit refuses is not. Hedges and these repeats share a budget of 5% of the reads, plus 20 a second and a burst of 256 per
+thread, so an overload is not multiplied. The refusals of a single slow node are repeated regardless, unless the others have a backlog too. A read that waits for a future position is never late.
+
+**Ejection.** A paused node closes no socket. After a late read the router sends it `PING`, and ejects it if no connection delivers a
+byte for 2 ms, for four round trips, for twice its recent pauses of up to 10 ms, and for 50 µs per outstanding read. Its reads are repeated elsewhere, outside the budget, and it returns once it answers a probe in time.
+At most a third of the nodes are ejected at once, except those that are silent for 250 ms. Ejections restart a read at most twice. Reads on a lost connection are repeated too, at
+most three times.
+
+**Other repeats outside the budget.** A repeat needs no budget if its cause is particular to one node, which means that the other node is not full, and has not
+recently failed in the same way or refused a read for overload. That applies to a read that a node refuses for an unreadable page, and to the reads of a stream that delivers nothing for 250 ms.
+If such a read waits for a proof or a future position, it moves only from a `lagging` node. The first attempt continues, so a long read finishes.
+A read whose `WAIT` a stopping node has shortened continues to wait on another.
+
+**`MAXSTALE`** holds when the node produces the reply. The router checks it again at delivery, so that its own queues do not extend the bound. A reply that has waited in the router, or that arrives over 50 ms later than the node's round trip allows, needs a
+`TOPOLOGY` report that proves the bound for its position. Reports cannot always prove less than 350 ms plus two round trips. So for replies that arrive without a silence of 50 ms, it suffices that they prove
+that much, and that no node, asked every 10 ms, has reported a higher position for longer than the bound or 50 ms. Otherwise the read is repeated. It gets `STALE` after three such replies, and after one in a snapshot, or if that was
+too old on arrival and the budget does not cover its pipeline.
+
+| Event | Reply |
+| --- | --- |
+| No primary answers, or it refuses because its role is changing | The write waits up to 3.5 s for one, or 10 s in the first 10 s of a planned switchover, and then gets `UNAVAILABLE`. It is never `READONLY`. |
+| The connection is lost, the primary is silent for 3 s, or another one has the term and the old one is silent or sends no reply for 1.5 s | `INDETERMINATE`. The router never sends that write again. |
+| Only the primary has lost the store, is not stopping, and has not replied for 3.5 s; or one stream is silent for the primary's `--write-timeout` plus 0.5 s | `INDETERMINATE`, likewise |
+| A write has waited for the successor of a killed or silent primary, those 3.5 s have passed, and the connection has transferred nothing for 250 ms. After another change, the wait counts toward `--write-timeout`. | `INDETERMINATE`, likewise |
+| Those 3.5 s have passed, and the router is still sending the write to the successor, as on a slow link | `UNAVAILABLE` |
+| The connection is lost before the end of the write has left the router, or a stopping node reports that it has not received it | The write is sent once more, and then gets `UNAVAILABLE`. |
+| A write is still queued when an earlier one of its connection times out | `UNAVAILABLE` |
+| A write is refused, and a later one of its pipeline is not | `UNAVAILABLE`, since a repetition would reorder them |
+
+Without the store, that chain has to start at a seed. All threads share it. A starting router uses the database that most of its reachable seeds belong to, and none
+in a tie. The chain starts again at a seed, or at a node that restarts with its address and `--store`, with the same database id, no lower term and a `--store` that a trusted process has had, once every trusted process that serves reads has ended, or has been silent for 30 s.
+For a seed with a higher term, 30 s without a proof of freshness suffice, or a reported staleness of 3 s if the seed replaces a primary that has ended.
+A duplicate under the same URL passes these checks. Restart the router after replacing the database, or changing `--store` on all nodes at once.
+
+A connection starts no further request at 1,024 reads or 2 MiB of them and their replies, 8,192 writes or 16 MiB, or 256 KiB of unsent
+replies. The reply that it gets next is always admitted, so any request within the [limits](../docs/commands.md#limits) finishes. Later ones wait on the node, unless that stops: then those of writes are admitted up to the buffer limit.
+
+Each thread has an equal part of `--client-buffer-limit`. Above it, a connection that holds over 64 KiB proceeds only in its turn, which passes among the tenants, or in a reserve of half
+that part. A tenant may hold twice what remains free up to the reserve's end, and five times with connections of up to 1/12 of the part. These start requests of up to 1/32 of it; the others start only writes of up to 16 KiB, and get the replies to their writes, in parts as these arrive. If the primary fails inside such a reply, the connection is closed. Their hedges are cancelled, so that only one node keeps a reply for them. One that transfers less than 1 MiB in 5 s is closed, unless its input waits for its turn, [as on a node](../docs/commands.md#client-memory). Above twice the limit, the largest are closed, except those that are receiving a write's values. A thread can therefore hold
+twice its part, plus three copies of one request or transaction, plus one stream's window (256 KiB to 4 MiB) for each such receiver.

@@ -152,3 +152,9 @@ In the last run the write p99 of a second was still 0.2 to 10 s, checkpoints lag
 
 **Open.** A cold follower fetches every new page of each checkpoint, because it cannot rebuild them, and 32 of them
 need more than that link carries for this alone. A node that is not warm could skip pages whose predecessors it does not have.
+
+## The limit on reads in version 0.6.0
+
+One limit on the clients' store requests in flight keeps them from delaying any node's log and root requests. It starts at
+512. Each reply within 250 ms raises it by one, up to 2,048; each slower one lowers it by one, and each round of stalls halves it,
+down to 64. Each status 503 or 429 lowers it by one, down to 16, and for a second it then grows by only 3% per round trip.

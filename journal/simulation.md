@@ -35,7 +35,7 @@ No seed lost an acknowledged write or returned wrong rows. With these fixes, see
 
 ## Mutations
 
-`docs/testing.md` has the rates. With independent faults only, `log-end-at-start` failed 0 of 800 seeds. It needs
+[The table below](#how-often-each-mutation-is-caught) has the rates. With independent faults only, `log-end-at-start` failed 0 of 800 seeds. It needs
 durable segments that the primary has not heard of, a restart, and a log that the restarted node cannot read, all at
 once; one composite fault raised it to 25 of 1,000. `root-reread-after-sealing` needs a seal that lands in a collected
 slot and a write before the next read of the root. Its composite fault raised the late seals from 1% to 3% of seeds, but
@@ -75,3 +75,88 @@ Seeds 0 to 14,999 ran on 027d0f8e, and the rest on c5e5fef1, which differs by on
 | 21057 | [A slow clock ends a lease early on a full store](bug-slow-clock-ends-lease-on-full-store.md) | Fixed |
 | 86684 | The simulator crashed, because a fault chose among the objects of an empty prefix | Fixed; the seed passes |
 | 93627 | A write timed out while one of three log nodes hung | The check was wrong: a second member's disk was smaller than the first batch, and its empty generation counted as trimmed. The members must now end at the same batch before the fault. |
+
+## How often each mutation is caught
+
+| Mutation | Removes | Failing seeds of 3,000 | Main check |
+| --- | --- | --- | --- |
+| `term-in-root` | Writing the term into the root before sealing | 1,886 | `immutable-object` |
+| `sealing` | The seal | 2,761 | `checkpoint` |
+| `seal-stops-writer` | The condition that makes a segment's PUT fail on a seal | 194 | `immutable-object` |
+| `root-reread-after-sealing` | The read of the root after the last seal | 27 | `acknowledged-write` |
+| `permanent-seals` | Keeping seals forever | 13 | `acknowledged-write` |
+| `floor-check` | The floor check after an empty slot | 470 | `first-read` |
+| `log-end-at-start` | Finding the end of the log before serving | 36 | `log-end-at-start` |
+| `barrier-covers-in-flight` | Segments in flight, from the first read's barrier | 458 | `first-read` |
+| `term-verification` | Verifying the term before certifying freshness | 97 | `first-read` |
+| `failed-write-waits-for-commit` | Holding a failed write's reply until a segment commits | 5 | `write-order` |
+| `final-read-check` | The check of a read after its page fetches | 44 | `maxstale` |
+| `adoption-rebase` | Rebasing the plan over schema changes | 349 | `dropped-handle` |
+| `position-gap` | The gap in positions between terms | 53 of 500 | `reused-position` |
+| `diverged-token` | Refusing a token inside a gap | 88 of 500 | `diverged-token` |
+| `string-read-proofs` | The proofs of freshness from string reads | 182 of 500 | `session-order` |
+| `earlier-clock` | The wall clock from the log time's lower bound | 19 of 500 | `log-time` |
+| `later-clock` | The wall clock from the time that durations count from | 11 of 500 | `deadline` |
+| `stored-position-gaps` | The gaps in the catalog | 27 of 500 | `diverged-token` |
+| `deletion-after-fatal-error` | Stopping the collector after a fatal error | 5 of 500 | `deletion` |
+| `deletion-expiry` | The expiry of DELETE requests | 8 of 500 | `lost-write` |
+| `object-checksum` | Verifying objects | 9 of 500 | `lost-write` |
+| `page-checksum` | Verifying pages | 4 of 500 | `lost-write` |
+| `term-check-after-segment` | Reading the root before a segment commits | 7 of 500 | `lost-write` |
+| `seal-implied-by-next-term` | Taking the next term's segment for a seal | 144 | `liveness` |
+| `lost-tail` | Asking the nodes for lost segments | 5 of 500 | `lost-write` |
+| `hole-in-log` | Taking later segments as evidence of a lost one | 14 of 500 | `lost-write` |
+| `outdated-root` | Comparing the root with its backup | 42 | `liveness` |
+| `root-succession` | Comparing the root with the one read before | 5 | `liveness` |
+| `repair-keeps-log` | The log after the checkpoint, from a repair | 24 of 500 | `lost-write` |
+| `quorum-sync` | The sync before an acknowledgment | 2 of 400 | `lost-batch` |
+| `quorum-size` | The second member of a commit | 348 of 400 | `durability` |
+| `quorum-seal` | Sealing the members | 7 of 400 | `lost-batch` |
+| `quorum-restart-seals` | Sealing at a restart | 68 of 400 | `reopened-generation` |
+| `quorum-create-names-process` | Ignoring a create for an earlier process | 19 of 400 | `reopened-generation` |
+| `quorum-tombstone` | Ignoring a create after the deletion | 19 of 400 | `reopened-generation` |
+| `quorum-recovery-size` | The second member of a recovery | 49 of 400 | `lost-batch` |
+| `quorum-old-disk` | Distrusting a restarted member's end | 7 of 400 | `lost-batch` |
+| `quorum-unknown` | The difference between unknown and empty | 11 of 400 | `lost-batch` |
+| `quorum-silent-member` | Recovering without the third member | 17 of 400 | `liveness` |
+| `quorum-tail` | The last segment of a recovered tail | 184 of 400 | `lost-batch` |
+| `quorum-term-confirmation` | Asking the members before a proof | 9 of 400 | `maxstale` |
+| `quorum-store-is-no-proof` | Distrusting the end of the stored log | 204 of 400 | `first-read` |
+| `quorum-upload-only-committed` | Uploading only committed batches | 28 of 400 | `first-read` |
+| `quorum-checkpoint-waits` | Storing the log before its checkpoint | 118 of 400 | `checkpoint` |
+| `quorum-trim` | The limit of a trim | 391 of 400 | `trim` |
+| `quorum-switch-stores-batches` | Storing all batches before a switch | 137 of 400 | `lost-batch` |
+| `quorum-duplicate` | Removing the log nodes from a duplicate's root | 83 of 400 | `foreign-generation` |
+| `quorum-later-generation` | Sparing the generations of later terms | 24 of 400 | `trim` |
+| `quorum-switch-stops-proofs` | Asking the store instead of the members during a switch | 9 of 400 | `latest` |
+| `quorum-trimmed-batches` | Skipping batches that were trimmed after an outdated root | 82 of 1,200 | `liveness` |
+| `quorum-hidden-generation` | Asking the log nodes for a later generation | 13 of 60 with that fault | `lost-write` |
+| `quorum-switch-meets-seal` | The fences of a switch besides the root | 29 of 60 with that fault | `lost-write` |
+| `segment-copy` | Copying a segment whose slot a seal may reach | 16 of 60 with that fault | `liveness` |
+| `quorum-root-backup` | The backup of the root after a switch | 1 of 1,200 | `liveness` |
+| `cached-row-update` | Updating cached rows before an adoption | 17 of 600 | `read-result` |
+| `cached-row-checkpoint` | Refusing a cached row that is newer than the snapshot | 15 of 600 | `read-result` |
+| `cached-row-restart` | Invalidating cached rows after a restart from a checkpoint | 6 of 600 | `read-result` |
+| `cached-row-late-insertion` | Refusing to cache a row of an earlier checkpoint | 9 of 600 | `read-result` |
+| `primary-identity` | Rejecting a primary that fails the challenge | 1,276 | `foreign-primary` |
+| `import-lease` | Keeping the packs of an open import | 518 | `lease` |
+| `export-lease` | Keeping the packs of an export | 278 | `lease` |
+| `purge-merge` | A purge's merge of a table with one run | 16 of 600 | `purge` |
+| `purge-dropped-pages` | Its search of pack directories for dropped tables | 5 of 600 | `purge` |
+| `copy-term` | New object names for each run of a copy | 118 of 600 | `copy` |
+| `lease-renewal` | The effect of a renewal | 271 | `refused-write` |
+| `history-log` | Keeping the log from listings | 285 | `history` |
+| `history-catalogs` | Keeping the catalogs of kept checkpoints | 189 | `history` |
+| `history-imported-packs` | Keeping the packs that the log attaches | 51 | `history` |
+| `history-checkpoint-at-import` | Keeping the checkpoint that commits an import | 2 | `history` |
+| `history-held-pack-list` | Reading the list of held packs at a takeover | 39 | `history` |
+| `history-newest-catalog` | Reading the newest kept catalog at a takeover | 62 | `history` |
+| `history-export-lease` | Holding expired checkpoints for an export | 22 | `restore` |
+| `history-root-before-deletion` | Storing the root before deleting history | 262 | `history` |
+| `history-window-start` | Keeping the last checkpoint before the window | 111 of 400 | `history-window` |
+| `history-window-on-full-store` | Keeping the window on a full store | 13 of 400 | `history` |
+| `lease-duration-on-full-store` | Keeping a lease for its duration on a full store | 4 of 400 | `lease` |
+| `history-segments-behind-seal` | Discarding the segments behind a seal in a replay | 45 | `restore` |
+| `history-renamed-table` | Replaying the rows of a table that is later renamed into the prefix | 7 | `restore` |
+
+The counts are from a run with the default options, or with the stated `--seed-count`.

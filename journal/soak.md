@@ -101,3 +101,22 @@ A run of 57 minutes on 530409f (512 MiB, 5,000 writes/s, a limit of 2 GiB) sampl
 
 There is no leak. What rises is memory that is not allocated, and that a node returned only at its limit. A build shared the
 nodes' CPUs from minute 38 to 49; their allocations rose and fell back, and the follower's resident memory dropped afterwards.
+
+## The hour that passed
+
+This run used [a build before version 0.1.0](measured-commits.md).
+
+One hour on one 8-core machine passed. All 73 million reads and 37 million writes succeeded, with no violation.
+
+| Median | Middle third | Last third |
+| --- | --- | --- |
+| Resident memory of the primary; the follower, MiB | 4,195; 3,843 | 3,643; 3,903 |
+| Descriptors of the primary; the follower | 141; 516 | 141; 516 |
+| Objects | 5,953 | 5,905 |
+| Stored, MiB (at most 94.8% of the limit) | 7,498 | 7,527 |
+| Time until a new follower serves, s | 0.63 | 0.63 |
+
+A node returns free memory only at its [limit](../docs/caching.md#memory-limit), here 4 GiB, so resident memory follows the peak. Allocated
+memory beside the cache and the overlay [stays level](soak.md#live-memory-is-level).
+
+![Memory, descriptors, objects, stored bytes and restart time over one hour](soak-passed.png)

@@ -38,3 +38,15 @@ log's worth of bytes. The overlay records no hits, so a row read only there can 
 | 4 GiB; 512 MiB each; 240 s | 7.3; 1.8 | 13.3; 2.7 |
 
 The first row ran on two CPUs per cluster, and its followers adopted only 88 and 40 times in 120 s.
+
+## What version 0.6.0 warms
+
+| New page | Warmed |
+| --- | --- |
+| Any, while an eighth of the memory cache is free and the database is [not too large](../docs/caching.md#memory-cache) for it | Always |
+| Any that a disk holds, if the memory cache is full and no client has read its table during the last 32 checkpoints | Never |
+| A run that a flush wrote, or an interior page of a merge | Always |
+| A leaf of a merge that a disk holds | If over half of it comes from leaves that readers hit |
+| Another leaf with a row from a cached leaf of the merge's target, or from a run leaf that readers hit | Always |
+| A leaf whose only cached rows were written recently | Up to about the size of the adopted log, at least 1 MiB |
+| Any other leaf | Never |

@@ -26,3 +26,7 @@ On an idle machine with a primary on 8 CPUs, the same flood was not throttled wi
 - **A floor of half of the previous credit**, used or not. Any positive credit admits a write of any size, so a client could send 64 MiB in each of the 20 checkpoints that the floor needs to reach 0. The excess of a write is deducted instead.
 
 A client that does not slow down still gets `UNAVAILABLE` for its excess, once 1,024 of its tenant's writes wait.
+
+## The allowance in version 0.6.0
+
+A table's *backlog* is its unmerged rows beyond a quarter of its size. Tenants share the merges and 256 MiB of backlog fairly, or the overlay limit if that is less. A table gets at most a quarter, and at least 1 MiB. A table accepts that share per checkpoint at first. The allowance falls to 0 as the backlog grows to the share plus an eighth of the table, or as the table goes from 20 to 40 runs. Backlog from a takeover or a store outage does not count, up to half of the table plus twice the overlay limit. These tables together also accept 256 KiB of small writes per checkpoint, of which one connection gets half.
