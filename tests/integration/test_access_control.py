@@ -203,7 +203,7 @@ def test_privileged_commands_need_their_own_rights(shared, port):
 def test_info_shows_no_counts_without_the_monitor_right(shared, port):
     client = shared.connect(port, "shop1")
     public_fields = "fstore_version role state warm primary_address applied_position checkpoint_id staleness_ms"
-    public_fields += " warm_percent"
+    public_fields += " warm_percent history_window_ms"
     public_fields += " redis_version redis_mode loading cluster_enabled ready tenant_separator_byte tenant_depth"
     if client.get_info()["role"] == "follower":
         public_fields += " master_host master_port master_link_status"

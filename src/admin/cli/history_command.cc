@@ -142,6 +142,32 @@ Status store_window(DatabaseClient& database, Duration window, Duration timeout)
   return status;
 }
 
+// Until the primary has read `window`, one of its updates whose condition the store ignores reverts it unnoticed.
+// Succeeds too if the primary does not report its window, as when it stops answering.
+Status wait_until_primary_has_window(DatabaseClient& database, Duration window, Duration timeout) {
+  constexpr std::string_view kFieldPrefix = "\nhistory_window_ms:";
+  const std::string expected_field = fmt::format("{}{}\r", kFieldPrefix, to_milliseconds(window));
+  std::string command;
+  client::append_command(command, {"INFO", "server"});
+  for (const TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
+    const Result<std::vector<PrimaryReply>> replies = database.call_primary_once(command, 1);
+    const std::string info = replies && !replies->front().strings.empty() ? replies->front().strings.front() : "";
+    if (info.find(expected_field) != std::string::npos) return {};
+    const Result<Root> root = database.check_interrupt().and_then([&] { return database.read_root(); });
+    FSTORE_RETURN_IF_ERROR(root);
+    if (const Duration stored = std::chrono::milliseconds(root->history_window_ms); stored != window) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "the stored window changed to {} before the primary had read {}: another command has set it, "
+                        "or the store has ignored a condition; repeat the command",
+                        format_duration(stored), format_duration(window));
+    }
+    if (info.find(kFieldPrefix) == std::string::npos) return {};
+    std::this_thread::sleep_for(kRootPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the window is set, but the primary did not read it within --retry-timeout");
+}
+
 // `root` precedes the longer `window`.
 void warn_about_postponed_erasure(DatabaseClient& database, const Root& root, Duration window) {
   const KeptCheckpoint* oldest = root.history.find_oldest_readable();
@@ -175,6 +201,7 @@ Status set_window(DatabaseClient& database, Duration window) {
   if (!is_longer) FSTORE_RETURN_IF_ERROR(remove_expired_history(database, timeout));
   if (is_full) rights = check_import_right(database);
   if (!rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);
+  if (rights) FSTORE_RETURN_IF_ERROR(wait_until_primary_has_window(database, window, timeout));
   return rights && window > 0s ? wait_for_history_start(database, timeout) : Status();
 }
 

@@ -9,8 +9,8 @@
 namespace fstore {
 namespace {
 
-// What a client library needs to choose a node, and a restore to check its prefix. None of it depends on other users'
-// tables more than a position does.
+// What a client library needs to choose a node, a restore to check its prefix, and `fstore history --keep` to confirm
+// its window. None of it depends on other users' tables more than a position does.
 constexpr auto kPublicInfoFields = std::to_array<std::string_view>({"fstore_version",
                                                                     "role",
                                                                     "state",
@@ -23,6 +23,7 @@ constexpr auto kPublicInfoFields = std::to_array<std::string_view>({"fstore_vers
                                                                     "applied_position",
                                                                     "checkpoint_id",
                                                                     "staleness_ms",
+                                                                    "history_window_ms",
                                                                     "redis_version",
                                                                     "redis_mode",
                                                                     "loading",

@@ -104,6 +104,21 @@ Task<Result<StoredRoot>> wait_for_later_term(const RootTracker& roots, Term term
   co_return make_conflict_error(*roots.get_newest_root());
 }
 
+// `stored` is the result of this node's update. If the primary has meanwhile read a tool's root with the same version,
+// the store has ignored the condition of that update, and the tool may have confirmed its window.
+Task<Result<StoredRoot>> restore_replaced_window(RootTracker& roots, StoredRoot stored) {
+  const std::shared_ptr<const Root> newest = roots.get_newest_root();
+  Root root = stored.root;
+  if (roots.get_own_first_slot().term != root.term || newest->term != root.term || newest->version != root.version ||
+      newest->history_window_ms == root.history_window_ms) {
+    co_return stored;
+  }
+  spdlog::error("the store ignored the condition of root version {}; restoring the history window of {} ms",
+                root.version, newest->history_window_ms);
+  root.history_window_ms = newest->history_window_ms;
+  co_return co_await roots.replace_root(std::move(stored), std::move(root));
+}
+
 void append_version(std::deque<uint64_t>& versions, uint64_t version) {
   if (versions.size() == kMaxRepeatedVersionCount) versions.pop_front();
   versions.push_back(version);
@@ -302,7 +317,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     if (etag) {
       StoredRoot stored{std::move(root), std::move(*etag)};
       observe_stored_root(stored);
-      co_return stored;
+      co_return co_await restore_replaced_window(*this, std::move(stored));
     }
     if (etag.error().code != ErrorCode::kPreconditionFailed) errors_.report_error("updating the root", etag.error());
 
@@ -324,7 +339,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     }
     if (is_equal_apart_from_settings(actual->root, root) && has_changed_settings(actual->root, update, base)) {
       record_rare_branch("root update confirmed by reading it back");
-      co_return actual;
+      co_return co_await restore_replaced_window(*this, std::move(*actual));
     }
     if (has_conflict(actual->root, update, base)) co_return make_conflict_error(actual->root);
     record_rare_branch("root update repeated after the format was raised");
