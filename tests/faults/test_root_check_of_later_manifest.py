@@ -152,7 +152,7 @@ def test_primary_starts_despite_a_damaged_unpublished_manifest_without_a_segment
     cluster.page_store.wait_for_injections(1)
     purge.kill()
     primary.kill()
-    cluster.page_store.remove_faults_after_kill()
+    cluster.page_store.set_faults()
     cluster.store.put_object(get_last_manifest_key(cluster), b"damaged")
     if is_repaired:
         repair_database(cluster)
