@@ -64,7 +64,7 @@ A tenth of the reads have `LATEST`, which crosses the network, so the p99 is the
 
 ## 4 TB
 
-**All 10.9 million answers were checked, and none was wrong. But 6.4% of the reads failed at an eighth of the brief's rate,** where [the first such run](where-the-time-goes.md#the-main-job-at-full-size) failed none.
+**All 10.9 million answers were checked, and none was wrong. But 6.4% of the reads failed at an eighth of the target rate,** where [the first such run](where-the-time-goes.md#the-main-job-at-full-size) failed none.
 These machines had far more steal time. The two builds did not alternate, so a regression is neither shown nor excluded.
 
 The commit was 111cd3e5, with the default history and a tenant for each merchant. There were 5,000 reads/s per follower through routers, 10,000 writes/s and 20 schema changes/s.
