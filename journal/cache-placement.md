@@ -116,3 +116,8 @@ The first version read the clock on detaching, which a stopping node does outsid
 
 With several copies, rendezvous hashing gives a small disk more than its proportional share. Among very unequal disks of
 which none fits the database, `auto` can therefore leave packs on owners that are full while another disk has space.
+
+## Large zones in version 0.6.0
+
+A peer stops counting as a holder after 1.2 s of silence. A `--cache-only` node asks for fewer messages, and allows 1.2 s more for every 16 peers.
+A peer beyond a node's first 254 is assumed to hold the packs that it owns, once it reports that it is filled.

@@ -158,3 +158,17 @@ need more than that link carries for this alone. A node that is not warm could s
 One limit on the clients' store requests in flight keeps them from delaying any node's log and root requests. It starts at
 512. Each reply within 250 ms raises it by one, up to 2,048; each slower one lowers it by one, and each round of stalls halves it,
 down to 64. Each status 503 or 429 lowers it by one, down to 16, and for a second it then grows by only 3% per round trip.
+
+## Timeouts and limits in version 0.6.0
+
+- An attempt that transfers nothing for the stall timeout is retried with twice that timeout. An upload adds 1 s per
+  4 MiB to it, and 1 s per MiB to the request timeout, which does not end a transfer that progresses at over 4 KiB/s. Pooled connections that were idle throughout a stall
+  are closed, since a NAT or load balancer may have dropped them all.
+- A download that outlasts the stall timeout is compared with a second one, which continues if it is four times as fast.
+- A DELETE is repeated for only 2 s, since its reason may have lapsed; then the node or tool decides again.
+- A listing of the log may take 60 s. Its stalled attempt continues beside the repetition, since [MinIO](../docs/stores.md#minio) lists a long log slowly.
+- For 5 s after an upload of 32 KiB or more has been slow, such uploads may stall for the whole request timeout. If one exceeds that, their concurrency halves.
+- Reads in flight have an [adaptive limit](../docs/caching.md#overload), which also obeys throttling.
+- The limit on background requests halves, down to 2, while a response body arrives at under 8 MiB/s and under a quarter
+  of the best rate seen. It grows by half each second afterwards.
+- The host name is looked up at most every 5 s, in the background, and new connections are spread over its addresses.
