@@ -38,12 +38,6 @@ The candidate sees a log that ends at a free slot, and a listed node that does n
 Any rule that takes over in the second case within some time also does so in the first, if the node is silent for that long. So the only fix is to wait for every listed node without a limit, and then the loss
 of one follower's machine together with the primary's stops all writes and `LATEST` reads until an operator acts. [A second stored copy](lost-last-segments.md) of each segment would only move the bug to the loss of both.
 
-## The abort of an import that was committed before the history
-
-Take one import that was aborted, and another that was committed and whose tables were then dropped. Once the log of both has left the history, and the packs are collected, the stores are equal apart from positions.
-The command can therefore only succeed for both or fail for both. Failing would break the repetition of an abort, which without a history can follow the first by a second, and every cleanup of an expired import.
-A permanent record of each commit would tell them apart, but is a new stored format that grows with every import.
-
 ## A repair undoes a purge
 
 The repair only goes back to such a checkpoint if all later ones are unreadable, and its packs are the only copy of the other rows, so it cannot refuse or delete them. Only a primary writes packs, and none runs during a repair.

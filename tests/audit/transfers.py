@@ -153,7 +153,9 @@ class Transfers:
             result = self._run_import("--commit", *import_ids, replace=is_replacing, interrupt_probability=probability)
         if result.returncode != 0:
             abort_result = self._run_import("--abort", *import_ids)
-            return result if abort_result.returncode == 0 else abort_result
+            is_inconclusive = "ended before the history" in abort_result.stdout
+            is_inconclusive &= "already committed" not in abort_result.stdout
+            return result if abort_result.returncode == 0 or is_inconclusive else abort_result
         return result
 
     def _run_export(self, prefix: bytes, path: Path) -> Operation:

@@ -1,4 +1,4 @@
-"""`fstore import --abort` does not report success for an import whose tables are visible."""
+"""`fstore import --abort` does not report success for an import that may have been committed."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from harness.waiting import wait_until
 
 
 def test_abort_fails_after_the_primary_has_forgotten_the_commit(cluster, tmp_path):
-    primary = cluster.start_primary()
+    primary = cluster.start_primary(create_history="0s")
     client = primary.connect()
     tables = generate_tables("a:", [10])
     path = write_shuffled_file(tmp_path / "rows.jsonl", tables)
@@ -21,7 +21,8 @@ def test_abort_fails_after_the_primary_has_forgotten_the_commit(cluster, tmp_pat
     result = run_command(cluster, "import", abort=import_id)
     assert result.returncode == 1
     assert f"import {import_id} is already committed" in result.stderr
-    run_successfully(cluster, "import", abort=aborted_id)
+    result = run_command(cluster, "import", abort=aborted_id)
+    assert (result.returncode, f"import {aborted_id} ended before the history" in result.stderr) == (1, True), result
     assert read_tables(client, "a:") == tables
     assert "already committed or unknown" in run_command(cluster, "import", abort=int(import_id) + 1).stderr
 
@@ -47,7 +48,6 @@ def test_abort_finds_a_forgotten_commit_whose_tables_no_checkpoint_has(cluster, 
     run_successfully(cluster, "import", abort=aborted_id)
 
 
-@pytest.mark.xfail(reason="nothing records a commit that precedes the history once its tables are dropped")
 def test_abort_fails_for_a_dropped_import_without_a_history(cluster, tmp_path):
     primary = cluster.start_primary(create_history="0s")
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [10]))

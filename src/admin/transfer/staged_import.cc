@@ -148,6 +148,7 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
     if (status->state == LeaseState::kClosed) closed_imports.emplace_back(id, status->position);
   }
   bool has_unknown_id = false;
+  std::vector<LeaseId> undecided_ids;
   for (const auto& [id, position] : closed_imports) {
     const Result<std::optional<bool>> is_committed =
         database.retry_request([&] { return was_import_committed(database, id, position); });
@@ -161,13 +162,20 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
         database.retry_request([&] { return database.run_task(has_imported_tables(database.get_store(), id)); });
     FSTORE_RETURN_IF_ERROR(has_tables);
     if (*has_tables) committed_ids.push_back(id);
+    if (!*has_tables && !is_committed->has_value()) undecided_ids.push_back(id);
     has_unknown_id |= *has_tables;
   }
-  if (committed_ids.empty()) return {};
-  return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}{}",
+  const std::string undecided_text = fmt::format(
+      "import {} ended before the history, so it was either aborted, or committed and all its tables were dropped",
+      fmt::join(undecided_ids, " and import "));
+  const char* suffix = committed_ids.size() + undecided_ids.size() < ids.size() ? "; the others are aborted" : "";
+  if (committed_ids.empty()) {
+    if (undecided_ids.empty()) return {};
+    return make_error(ErrorCode::kPreconditionFailed, "{}{}", undecided_text, suffix);
+  }
+  return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}{}{}",
                     fmt::join(committed_ids, " and import "), committed_ids.size() == 1 ? "is" : "are",
-                    has_unknown_id ? " or unknown" : "",
-                    committed_ids.size() < ids.size() ? "; the others are aborted" : "");
+                    has_unknown_id ? " or unknown" : "", undecided_ids.empty() ? "" : "; " + undecided_text, suffix);
 }
 
 }  // namespace fstore::transfer

@@ -25,7 +25,7 @@ Status stage_import(DatabaseClient& database, const FinishedImport& import);
 // Commits all or none. No two may have a table in common.
 Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<const LeaseId> ids,
                                             ExistingTables existing_tables);
-// Aborts all that are open. Succeeds unless one of them is committed.
+// Aborts all that are open. Succeeds unless one of them is committed, or ended before the history.
 Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids);
 
 }  // namespace fstore::transfer
