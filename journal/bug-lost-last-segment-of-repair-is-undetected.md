@@ -8,4 +8,6 @@
 
 **Fix.** Nodes and the repair take a log that ends below that position for one with a missing segment. The repair then copies the original segments again, if they remain.
 
+**Review.** Another independent tester (a model) showed that `fstore copy` still made a backup without that write, and that `fstore inspect --verify` found no damage. `LogCursor`, which all replays of the tools use, and the verification now make the same comparison.
+
 **Test.** `test_lost_last_segment_of_a_repair_is_detected_and_copied_again`.

@@ -3,7 +3,9 @@
 import pytest
 
 from harness.repair import assert_primary_refuses_to_start, damage_object, list_database_objects, repair_database
-from harness.transfer import read_tables, run_successfully
+from harness.standby import Copier
+from harness.store import format_store_url
+from harness.transfer import read_tables, run_command, run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -64,7 +66,7 @@ def test_second_repair_does_not_restore_discarded_writes(cluster):
     client.expect_error("DIVERGED", "ROW.COUNT", "t", "AFTER", discarded_position)
 
 
-def test_lost_last_segment_of_a_repair_is_detected_and_copied_again(cluster):
+def test_lost_last_segment_of_a_repair_is_detected_and_copied_again(cluster, standby):
     primary = start_primary_after_last_checkpoint(cluster)
     _, _, (_, lost_key), _ = write_rows(cluster, primary, "1234")
     primary.kill()
@@ -73,6 +75,10 @@ def test_lost_last_segment_of_a_repair_is_detected_and_copied_again(cluster):
     copied_key = max(cluster.store.list_objects("log/"))
     cluster.store.delete_object(copied_key)
     assert copied_key in assert_primary_refuses_to_start(cluster)
+    verification = run_command(cluster, "inspect", verify=True)
+    assert (verification.returncode, copied_key in verification.stdout) == (3, True), verification
+    copy = run_command(cluster, "copy", to=format_store_url(standby.store_port), retry_timeout="1s")
+    assert (copy.returncode, copied_key in copy.stderr) == (1, True), copy
     assert copied_key in repair_database(cluster, loses_data=True)
     assert read_tables(cluster.start_primary().connect())[b"t"].keys() == {b"1", b"2"}
 
@@ -96,3 +102,46 @@ def test_second_repair_does_not_restore_a_discarded_checkpoint(cluster):
         cluster.store.put_object(key, body)
     run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
     assert read_tables(cluster.start_primary().connect())[b"t"].keys() == {b"1"}
+
+
+def test_second_repair_keeps_the_writes_after_a_lost_catalog_of_the_first(cluster):
+    primary = start_primary_after_last_checkpoint(cluster)
+    _, _, (_, lost_key), _ = write_rows(cluster, primary, "1234")
+    primary.kill()
+    cluster.store.delete_object(lost_key)
+    run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
+    catalog_key = max(key for key in cluster.store.list_objects("checkpoints/") if ".catalog" in key)
+    primary = cluster.start_primary(checkpoint_interval="100ms")
+    client = primary.connect()
+    for row_key in "567":
+        position = client.write("ROW.PUT", "t", row_key, "value")
+        primary.wait_for_checkpoint(position)
+    expected_tables = read_tables(client)
+    primary.kill()
+    cluster.store.delete_object(catalog_key)
+
+    run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
+
+    client = cluster.start_primary().connect()
+    client.read("ROW.GET", "t", "7", "AFTER", position)
+    assert read_tables(client) == expected_tables
+
+
+def test_repair_of_a_standby_needs_an_accepted_loss(cluster, standby):
+    client = cluster.start_primary(checkpoint_interval="100ms").connect()
+    client.write("TABLE.CREATE", "t")
+    copier = Copier(cluster, standby)
+    for key in "123":
+        copier.wait_for_position(client.write("ROW.PUT", "t", key, "value"), "checkpoint_position")
+    assert copier.process.stop() == 0
+    # The copier may have stored the last one without its root.
+    for key in sorted(key for key in standby.store.list_objects("checkpoints/") if key.endswith(".manifest"))[-2:]:
+        standby.store.delete_object(key)
+
+    result = run_command(standby, "repair", apply=True)
+
+    assert (result.returncode, "refuses a repaired standby" in result.stdout) == (3, True), result
+    copier.process.restart()
+    position = client.write("ROW.PUT", "t", "4", "value")
+    copier.wait_for_position(position, "checkpoint_position")
+    standby.start_follower().connect().read("ROW.GET", "t", "4", "AFTER", position)

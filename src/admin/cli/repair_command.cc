@@ -15,6 +15,7 @@
 #include "admin/repair/unfinished_overlap.h"
 #include "admin/status/cluster_prober.h"
 #include "server/connection/socket_transport.h"
+#include "storage/format/standby.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/object_store/s3_client.h"
 
@@ -34,6 +35,11 @@ struct RepairOptions {
   bool applies_plan = false;
   bool accepts_data_loss = false;
 };
+
+// The copier refuses a standby whose term or checkpoint its source lacks, so later writes of the source never arrive.
+bool needs_accepted_loss(const repair::RepairPlan& plan) {
+  return plan.may_lose_data() || is_unclaimed_standby(plan.newest_root);
+}
 
 std::string format_plan(const repair::RepairPlan& plan) {
   const repair::RecoverableState& state = plan.state;
@@ -80,7 +86,12 @@ std::string format_plan(const repair::RepairPlan& plan) {
                           state.log.end_position, state.log.damage, state.log.later_record_count);
     }
     if (plan.abandons_packs) text += "loss: the packs of other checkpoints, which may have rows of the missing packs\n";
-    if (!plan.may_lose_data()) text += "loss: none\n";
+    if (is_unclaimed_standby(plan.newest_root)) {
+      text +=
+          "loss: all further writes of the source, because fstore copy --follow refuses a repaired standby; if the "
+          "source still exists, restart that command instead\n";
+    }
+    if (!needs_accepted_loss(plan)) text += "loss: none\n";
   }
   for (size_t index = 0; index < std::min(state.missing_packs.size(), kMaxPrintedPackCount); ++index) {
     text += fmt::format("missing pack {} of {}: '{}'\n", index + 1, state.missing_packs.size(),
@@ -161,8 +172,8 @@ class RepairCommand {
     fmt::print("{}", format_plan(*plan));
     std::ignore = std::fflush(stdout);
     if (plan->problems.empty()) return EXIT_SUCCESS;
-    if (!options_.applies_plan || (plan->may_lose_data() && !options_.accepts_data_loss)) {
-      return report_unapplied_plan(plan->may_lose_data());
+    if (!options_.applies_plan || (needs_accepted_loss(*plan) && !options_.accepts_data_loss)) {
+      return report_unapplied_plan(needs_accepted_loss(*plan));
     }
     // A primary that then replaces its generation changes the root, which the second diagnosis or the update detects.
     if (plan->seals_log_nodes) FSTORE_RETURN_IF_ERROR(seal_log_nodes(plan->newest_root));

@@ -8,6 +8,7 @@
 #include "storage/log/log_objects.h"
 #include "storage/log/log_slots.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/root_check.h"
 
 namespace fstore::inspect {
 namespace {
@@ -72,7 +73,8 @@ class LogReader {
   Task<Result<LogTail>> read_tail() {
     std::deque<Future<Result<Segment>>> reads;  // Of `slot` and the slots after it.
     TaskGroup tasks;
-    for (LogSlot slot = root_.checkpoint.point.next_slot; listed_sizes_.lower_bound(slot) != listed_sizes_.end();) {
+    LogSlot slot = root_.checkpoint.point.next_slot;
+    while (listed_sizes_.lower_bound(slot) != listed_sizes_.end()) {
       for (LogSlot next{slot.term, slot.sequence + reads.size()};
            reads.empty() || (reads.size() < kReadAheadCount && listed_sizes_.contains(next)); ++next.sequence) {
         reads.push_back(tasks.spawn(read_log_slot(store_, next)));
@@ -95,6 +97,12 @@ class LogReader {
       const bool ends_term = (segment ? !segment->bytes : is_listed_as_seal(slot)) || starts_later_term(slot);
       if (ends_term) reads.clear();  // Segments behind a seal were never committed.
       ends_term ? ++slot.term : ++slot.sequence;
+    }
+    if (const Position kept_position = get_repaired_end_position(root_, store_.get_location());
+        is_position_known_ && tail_.end_position < kept_position) {
+      findings_.add_problem(
+          get_log_key(slot),
+          fmt::format("missing, although a repair has kept the log up to position {}", kept_position));
     }
     co_return std::move(tail_);
   }

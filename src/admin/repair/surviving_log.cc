@@ -55,11 +55,30 @@ Task<Status> SurvivingLog::load_entries(LogSlot first_slot) {
                                                [&](size_t index) { return load_segment(slots[index]); });
 }
 
+// The term of a repair that has truncated the log has only copies of the segments that it kept, and then a seal.
+std::optional<LogSlot> SurvivingLog::find_seal_after_repair(const Root& root, LogSlot slot, Position position) const {
+  for (const CopyOrigin& origin : root.origins) {
+    if (origin.source_position != position || origin.first_term <= slot.term ||
+        origin.database_id != root.get_public_id(store_.get_location())) {
+      continue;
+    }
+    const auto seal = std::find_if(entries_.lower_bound({origin.first_term, 0}), entries_.end(),
+                                   [](const auto& entry) { return entry.second.is_seal; });
+    if (seal != entries_.end() && seal->first.term == origin.first_term) return seal->first;
+  }
+  return std::nullopt;
+}
+
 Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
   LogPrefix prefix{.end_slot = root.checkpoint.point.next_slot, .end_position = root.checkpoint.point.position};
   LogSlot& slot = prefix.end_slot;
   FSTORE_CO_RETURN_IF_ERROR(co_await load_entries(slot));
+  Term repair_term = 0;  // Of the last earlier repair that the prefix crosses.
   while (true) {
+    if (const std::optional<LogSlot> seal = find_seal_after_repair(root, slot, prefix.end_position)) {
+      slot = *seal;
+      repair_term = seal->term;
+    }
     const auto found = entries_.find(slot);
     // An object of the next term shows that a seal was lost or overwritten.
     if ((found != entries_.end() && found->second.is_seal) || entries_.contains({slot.term + 1, slot.sequence})) {
@@ -97,6 +116,10 @@ Task<Result<LogPrefix>> SurvivingLog::read_prefix(const Root& root) {
       prefix.damage =
           fmt::format("'{}' is missing, although '{}' follows it", get_log_key(slot), get_log_key(later_slot));
     }
+  }
+  // Nodes cannot cross that repair's unused slots, so the plan has to copy the segments.
+  if (prefix.damage.empty() && repair_term != 0) {
+    prefix.damage = fmt::format("the log crosses the repair of term {}, and has to be copied", repair_term);
   }
   co_return prefix;
 }

@@ -41,6 +41,8 @@ class SurvivingLog {
 
   Task<Status> load_entries(LogSlot first_slot);
   Task<Status> load_segment(LogSlot slot);
+  // Returns where the log continues if a repair after `slot` has truncated it at `position`.
+  [[nodiscard]] std::optional<LogSlot> find_seal_after_repair(const Root& root, LogSlot slot, Position position) const;
 
   ObjectStore& store_;
   const StoreInventory& inventory_;

@@ -4,6 +4,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/root_check.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -42,6 +43,13 @@ Task<Result<std::optional<Segment>>> LogCursor::read_segment(Position position) 
     }
     FSTORE_CO_RETURN_IF_ERROR(next);
     const std::optional<Segment>& segment = *next;
+    if (const Position kept_position = segment ? 0 : get_repaired_end_position(root_, store_.get_location());
+        position < kept_position) {
+      co_return make_error(ErrorCode::kCorrupt,
+                           "object '{}' is missing, although a repair has kept the log up to position {}; put it back, "
+                           "or run fstore repair",
+                           get_log_key(slot), kept_position);
+    }
     if (!segment) co_return std::nullopt;
     if (!segment->bytes) {
       record_rare_branch("history replayed across a seal");
