@@ -22,11 +22,12 @@ class OverloadControl {
     uint64_t marked_overload_index = 0;  // The client counts as open-loop until that overload ends.
   };
 
-  // For a short read.
-  void record_reply(const Client& client, Duration latency) {
+  // For a short read. `backlog_delay` is its `latency` without waits for proofs and positions, which refusals of other
+  // reads would not shorten.
+  void record_reply(const Client& client, Duration latency, Duration backlog_delay) {
     total_latency_ += latency;
     ++reply_count_;
-    has_backlog_ = has_backlog_ || (latency > kBacklogLatency && client.detector.is_open_loop());
+    has_backlog_ = has_backlog_ || (backlog_delay > kBacklogLatency && client.detector.is_open_loop());
   }
   void finish_period(bool is_fleet_full, const Backends& nodes);
 

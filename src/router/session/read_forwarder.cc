@@ -214,6 +214,7 @@ void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
     attempt.proof_time = std::max(attempt.proof_time, node.report.get_proof_time());
   }
   attempt.latency_class = get_latency_class(options, request, node);
+  request.may_wait = request.may_wait || attempt.latency_class == LatencyClass::kProof || options.after > node.position;
   if (request.type == RequestType::kSnapshotBegin) upstream.prevent_reuse();
   std::string& output = upstream.add_attempt(attempt);
   append_read(request, options, output);
@@ -487,9 +488,12 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
 void ReadForwarder::record_statistics(const RoutedRequest& request, std::string_view reply) {
   const TimePoint now = context_.get_time();
   const Duration latency = now - request.arrival_time;
+  const Duration delay = get_fleet_delay(request);
+  if (!request.may_wait) backlog_delay_ += now - std::max(delivery_time_, now - delay);
+  backlog_delay_ = std::min(backlog_delay_, delay);
   if (request.position) {
     if (request.latency_class <= LatencyClass::kSmall) {
-      context_.overload.record_reply(session_.admission, get_fleet_delay(request));
+      context_.overload.record_reply(session_.admission, delay, backlog_delay_);
     }
   } else if (is_refusal(reply)) {
     context_.counters.failed_reads.increment();

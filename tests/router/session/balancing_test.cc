@@ -42,6 +42,7 @@ class RouterBalancingTest : public RouterTest {
       ++outcome_.attempt_counts_by_table[read.text.substr(0, read.text.find(" k"))][read.node];
       TimePoint& time = reply_times_[read.connection];
       time = std::max(time, executor_.get_time() + get_latency_(*read.node));
+      if (read.text.find(" LATEST") != std::string::npos) time = std::max(time, executor_.get_time() + proof_delay_);
       executor_.start_timer(time, [this, read] {
         if (!read.node->is_paused) read.connection->peer->send_bytes(get_reply_(*read.node));
       });
@@ -69,7 +70,8 @@ class RouterBalancingTest : public RouterTest {
   void send_read(size_t client_index) {
     Client& client = clients_[client_index % clients_.size()];
     client.send_times.push_back(executor_.get_time());
-    client.peer->send_bytes(fmt::format("ROW.GET {} k {}\n", draw_table_(), read_option_));
+    const bool is_latest = latest_percent_ > 0 && random_() % 100 < latest_percent_;
+    client.peer->send_bytes(fmt::format("ROW.GET {} k {}\n", draw_table_(), is_latest ? "LATEST" : read_option_));
   }
 
   // Each node serves its reads in order. The followers together serve `ratio` times the clients' rate.
@@ -102,6 +104,8 @@ class RouterBalancingTest : public RouterTest {
   Duration read_interval_ = kReadInterval;
   size_t client_count_ = 200;
   std::string read_option_ = "AFTER 0";
+  size_t latest_percent_ = 0;
+  Duration proof_delay_{};
   std::mt19937_64 random_{1};
   FakeNode& victim_ = nodes_[1];
   std::function<std::string()> draw_table_ = [this] { return fmt::format("t{}", random_() % kTableCount); };
@@ -256,6 +260,24 @@ TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefused) {
   EXPECT_EQ(run_reads(12s, [] {}, 10s).failure_count, 0);
 }
 
+TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefusedAlthoughSomeReadsNeedProofs) {
+  read_interval_ = 100us;
+  client_count_ = 50;
+  latest_percent_ = 10;
+  start_clients();
+  set_total_capacity(0.25, false);
+  EXPECT_LT(run_reads(16s, [] {}, 12s).latencies.back(), 2500ms);
+}
+
+TEST_F(RouterBalancingTest, ReadsThatWaitBehindProofsAreNoOverload) {
+  read_interval_ = 1ms;
+  client_count_ = 50;
+  latest_percent_ = 5;
+  start_clients();
+  proof_delay_ = 1500ms;
+  EXPECT_EQ(run_reads(6s).failure_count, 0);
+}
+
 TEST_F(RouterBalancingTest, UnreadyFollowersSpareTheUnreadyPrimaryAndAreHedged) {
   for (FakeNode& node : nodes_) node.report.is_ready = false;
   for (FakeNode& node : nodes_) node.report.warm_percent = 10;
@@ -290,7 +312,7 @@ TEST(OverloadControlTest, LongBacklogThatGrowsSlowlyIsAnOverload) {
     if (period < 5) {
       EXPECT_TRUE(control.try_admit_read(client, 1, Backend(), 1s));
     }
-    control.record_reply(client, 3s + period * 10ms);
+    control.record_reply(client, 3s + period * 10ms, 3s);
     control.finish_period(true, {});
   }
   EXPECT_FALSE(control.try_admit_read(client, 1, Backend(), 1s));
