@@ -312,3 +312,24 @@ def test_primary_that_cannot_answer_a_challenge_is_not_trusted(cluster, binary, 
     assert (upgrade.returncode, "has stored format 1" in upgrade.stderr) == (1, True)
     assert read_tables(reader) == ORIGINAL
     assert follower.has_info(role="follower", term=1)
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("command", ["primary", "follower"], ids=["responder", "challenger"])
+def test_false_not_found_of_a_challenge_does_not_make_the_primary_foreign(cluster, command):
+    primary = cluster.start_primary()
+    cluster.page_store.set_faults(
+        {
+            "fault": "status",
+            "status": 404,
+            "code": "NoSuchKey",
+            "methods": ["GET"],
+            "key_contains": "challenges/",
+            "count": 1,
+        }
+    )
+    node = cluster.spawn_node(command, **({"failover_timeout": "1h"} if command == "primary" else {}))
+    cluster.page_store.wait_for_injections(1)
+    node.wait_for_info(role="follower", primary_address=primary.address)
+    assert "uses another store" not in node.read_log()
+    assert primary.get_info()["term"] == 1

@@ -1,6 +1,7 @@
 #include "storage/metadata/store_challenge.h"
 
 #include "storage/format/object_keys.h"
+#include "storage/object_store/confirmed_read.h"
 
 namespace fstore {
 namespace {
@@ -9,8 +10,18 @@ using Outcome = ChallengeResponse::Outcome;
 
 constexpr Duration kMinWriteSpacing = 100ms;
 
-Future<Result<StoredObject>> read_challenge_object(ObjectStore& store, uint64_t object_id) {
-  return store.get_object({get_challenge_key(object_id), {}, Priority::kControl});
+// Only the first GET can succeed: the store is strongly consistent, and an object that appears later may have been
+// replicated into it. A listed object that the GET has missed proves neither, so the caller needs a new challenge.
+Task<Status> read_challenge_object(ObjectStore& store, uint64_t object_id) {
+  const std::string key = get_challenge_key(object_id);
+  const Result<StoredObject> object = co_await store.get_object({key, {}, Priority::kControl});
+  if (object) co_return Status();
+  if (has_error_code(object, ErrorCode::kNotFound)) {
+    const Result<bool> is_listed = co_await is_object_listed(store, key, Priority::kControl);
+    if (!is_listed) co_return make_error(ErrorCode::kUnavailable, "{}", is_listed.error().message);
+    if (*is_listed) co_return make_error(ErrorCode::kUnavailable, "the store lists object '{}', but did not find it", key);
+  }
+  co_return tl::unexpected(object.error());
 }
 
 }  // namespace
@@ -26,10 +37,9 @@ Task<Result<Challenge>> write_challenge(ObjectStore& store, uint64_t random_bits
 Task<Result<bool>> check_challenge_response(ObjectStore& store, ChallengeResponse response) {
   if (response.outcome == Outcome::kNotFound) co_return false;
   if (response.object_id != 0) {
-    // One attempt: the store is strongly consistent, and an object that appears later was replicated into it.
-    const Result<StoredObject> object = co_await read_challenge_object(store, response.object_id);
-    if (has_error_code(object, ErrorCode::kNotFound)) co_return false;
-    FSTORE_CO_RETURN_IF_ERROR(object);
+    const Status status = co_await read_challenge_object(store, response.object_id);
+    if (has_error_code(status, ErrorCode::kNotFound)) co_return false;
+    FSTORE_CO_RETURN_IF_ERROR(status);
     if (response.outcome == Outcome::kWritten) co_return true;
   }
   co_return make_error(ErrorCode::kUnavailable, "the node cannot {} a challenge object",
@@ -41,9 +51,9 @@ Task<ChallengeResponse> ChallengeResponder::answer_challenge(Challenge challenge
   if (waiters_.size() == 1) tasks_.spawn(write_next_object());
   bool has_read = true;
   if (challenge.object_id != 0) {
-    const Result<StoredObject> object = co_await read_challenge_object(store_, challenge.object_id);
-    if (has_error_code(object, ErrorCode::kNotFound)) co_return ChallengeResponse{Outcome::kNotFound};
-    has_read = object.has_value();
+    const Status status = co_await read_challenge_object(store_, challenge.object_id);
+    if (has_error_code(status, ErrorCode::kNotFound)) co_return ChallengeResponse{Outcome::kNotFound};
+    has_read = status.has_value();
   }
   const uint64_t id = co_await object_id;
   co_return ChallengeResponse{has_read && id != 0 ? Outcome::kWritten : Outcome::kStoreError, id};
