@@ -3,6 +3,7 @@
 import pytest
 
 import fstore
+from fstore.node import Connection
 from harness.client import get_error_code
 from harness.ports import format_address
 from harness.router import start_router
@@ -85,3 +86,54 @@ def test_python_feed_of_an_isolated_follower_does_not_report_caught_up(cluster, 
         )
         with pytest.raises(fstore.UnavailableError, match="BEHIND" if bound == "position" else "STALE"):
             session.read_changes(cursor)
+
+
+def test_python_feed_checks_max_staleness_again_after_its_wait(cluster, monkeypatch):
+    primary = cluster.start_primary(use_proxies=True, create_history="24h")
+    follower = cluster.start_follower(use_proxies=True)
+    writer = primary.connect()
+    cursor = writer.write("TABLE.CREATE", "orders")
+    follower.wait_for_checkpoint(cursor)
+    execute = Connection.execute
+
+    def partition_during_wait(connection, commands):
+        reply = execute(connection, commands)
+        if commands[0][0] == "LOG.READ":
+            primary.peer_proxy.block()
+            follower.store_proxy.block()
+            writer.write("ROW.PUT", "orders", "1", "paid")
+            wait_until(lambda: follower.get_info()["staleness_ms"] > 1500, "the follower is stale")
+        return reply
+
+    monkeypatch.setattr(Connection, "execute", partition_during_wait)
+    with (
+        fstore.Client(follower.address, read_timeout=TIMEOUT_S, retry_timeout=0) as client,
+        pytest.raises(fstore.UnavailableError, match="STALE"),
+    ):
+        client.create_session(max_staleness=1).read_changes(cursor, wait=0.01)
+
+
+@pytest.mark.log_nodes
+@pytest.mark.parametrize("request_name", ["read", "snapshot", "feed"])
+def test_python_session_does_not_inherit_a_lost_write_from_a_pooled_connection(cluster, primary, request_name):
+    follower = cluster.start_follower()
+    with fstore.Client([start_router(cluster).address], **TIMEOUTS) as client:
+        victim = client.create_session()
+
+        def write_and_read():
+            victim.put("orders", "1", "paid")
+            assert victim.get("orders", "1") == b"paid"
+
+        lose_next_write(cluster, primary, write_and_read)
+        position = primary.connect().write("ROW.PUT", "orders", "2", "open")
+        follower.kill()
+        session = client.create_session(str(position), max_staleness=TIMEOUT_S)
+        if request_name == "snapshot":
+            with session.open_snapshot() as snapshot:
+                assert snapshot.get("orders", "2") == b"open"
+        elif request_name == "feed":
+            assert session.read_changes(position, wait=0).records == []
+        else:
+            assert session.get("orders", "2") == b"open"
+        with pytest.raises(fstore.DivergedError):
+            victim.get("orders", "1")

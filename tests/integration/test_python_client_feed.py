@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import fstore
+from fstore.errors import RefusalError
+from fstore.node import Pool
 from harness.waiting import TIMEOUT_S, wait_until
 
 TIMEOUTS = {"write_timeout": TIMEOUT_S, "retry_timeout": TIMEOUT_S}
@@ -84,3 +86,26 @@ def test_cursor_before_the_history_raises_an_error(cluster):
         wait_until(lambda: primary.get_info()["checkpoint_position"] == position, "a checkpoint has the table")
         with pytest.raises(fstore.CursorExpiredError, match="before the history"):
             session.read_changes(0)
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_search_of_the_history_moves_to_another_node_or_outlasts_retry_timeout(cluster, monkeypatch, node_count):
+    primary = cluster.start_primary(create_history="24h")
+    follower = cluster.start_follower()
+    cursor = primary.connect().write("TABLE.CREATE", "orders")
+    position = primary.connect().write("ROW.PUT", "orders", "1", "paid")
+    follower.wait_for_checkpoint(position)
+    pools = []
+    execute_wait = Pool.execute_wait
+
+    def refuse_first_request(pool, *arguments):
+        pools.append(pool)
+        if len(pools) == 1:
+            raise RefusalError("UNAVAILABLE the node is still reading the history up to the cursor; repeat the request")
+        return execute_wait(pool, *arguments)
+
+    monkeypatch.setattr(Pool, "execute_wait", refuse_first_request)
+    addresses = [follower.address, primary.address][:node_count]
+    with fstore.Client(addresses, read_timeout=TIMEOUT_S, retry_timeout=0) as client:
+        assert [record.position for record in client.create_session().read_changes(cursor).records] == [position]
+    assert len(set(pools)) == node_count

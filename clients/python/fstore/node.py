@@ -12,7 +12,15 @@ from typing import Any
 import redis
 
 from fstore.commands import Command, Data
-from fstore.errors import AuthenticationError, DisconnectedError, Error, RefusalError, UnavailableError, convert_error
+from fstore.errors import (
+    AuthenticationError,
+    DisconnectedError,
+    DivergedError,
+    Error,
+    RefusalError,
+    UnavailableError,
+    convert_error,
+)
 
 CHECK_INTERVAL_S = 1.0
 MAX_CHECK_INTERVAL_S = 30.0
@@ -198,15 +206,29 @@ class Pool:
                 return connection
             connection.close()  # After a fork, this leaves the parent's socket open.
 
+    def acquire_and_execute(
+        self, commands: Sequence[Command], precondition: Command | None = None, detects_closure: bool = False
+    ) -> tuple[Connection, Any]:
+        """Returns a connection, which the caller releases, and its reply. `precondition` must first succeed on it."""
+        connection = self.acquire(detects_closure)
+        while True:
+            try:
+                if precondition:
+                    connection.execute([precondition])
+                return connection, connection.execute(commands)
+            except BaseException as error:
+                if not (isinstance(error, DivergedError) and connection.is_reused):
+                    self.release(connection)
+                    raise
+            # The lost write may be one that another session has seen on this connection.
+            connection.close()
+            connection = self._open_connection()
+
     def execute_wait(self, command: Command, precondition: Command | None) -> Any:
-        """As execute(), but a late reply is not overdue. `precondition` must first succeed on the same connection."""
-        connection = self.acquire()
-        try:
-            if precondition:
-                connection.execute([precondition])
-            return connection.execute([command])
-        finally:
-            self.release(connection)
+        """As execute(), but a late reply is not overdue."""
+        connection, reply = self.acquire_and_execute([command], precondition)
+        self.release(connection)
+        return reply
 
     def _open_connection(self) -> Connection:
         """Another database may have got the address since the last connection."""
@@ -242,14 +264,12 @@ class Pool:
     def execute(self, commands: Sequence[Command], detects_closure: bool = False) -> Any:
         thread_id = threading.get_ident()
         self._start_times[thread_id] = time.monotonic()
-        connection = None
         try:
-            connection = self.acquire(detects_closure)
-            return connection.execute(commands)
+            connection, reply = self.acquire_and_execute(commands, None, detects_closure)
         finally:
             self._start_times.pop(thread_id, None)
-            if connection:
-                self.release(connection)
+        self.release(connection)
+        return reply
 
     def close_idle_connections(self) -> None:
         try:

@@ -15,6 +15,7 @@ from fstore.errors import (
     RefusalError,
     RequestError,
     SnapshotLostError,
+    UnavailableError,
 )
 from fstore.feed import ChangeBatch, parse_change_batch
 from fstore.node import MAX_LONG_READ_S, Connection, Node
@@ -53,12 +54,8 @@ class Snapshot(Reader):
         self._node = node
         self._read_options = read_options
         self._retry_timeout_s = retry_timeout_s
-        connection = node.read_pool.acquire()
-        try:
-            self.position: int = connection.execute([("SNAPSHOT.BEGIN", *begin_options)])[0]
-        except Error:
-            node.read_pool.release(connection)
-            raise
+        connection, reply = node.read_pool.acquire_and_execute([("SNAPSHOT.BEGIN", *begin_options)])
+        self.position: int = reply[0]
         self._connection: Connection | None = connection
         self._name_option: Command = ("SNAPSHOT", self.position)
 
@@ -164,26 +161,36 @@ class Session(Reader, Writer[int]):
             raise ValueError(f"wait is {wait}, expected 0 to {MAX_FEED_WAIT_S:g} seconds")
         command = ("LOG.READ", cursor, "PREFIX", prefix, "LIMIT", limit, "WAIT", round(wait * 1000))
         start_time = time.monotonic()
-        search_deadline = start_time + MAX_LONG_READ_S
+        is_searching = False
 
         def read_from_node(node: Node) -> Any:
-            while True:
-                # LOG.READ checks only its cursor. It continues from the state of an earlier read on its connection.
-                check: Command | None = None
-                if self._read_options or self.position not in (0, cursor):
-                    check = ("TABLE.LIST", "LIMIT", 0, *self._get_read_options(False, start_time))
-                try:
-                    return node.read_pool.execute_wait(command, check)
-                except SnapshotLostError as error:  # Both have the code EXPIRED.
-                    raise CursorExpiredError(str(error)) from None
-                except RefusalError as error:
-                    # Another node would start the search again.
-                    if "still reading the history" not in str(error) or time.monotonic() >= search_deadline:
-                        raise
+            nonlocal is_searching
+            # LOG.READ checks only its cursor. It continues from the state of an earlier read on its connection.
+            check: Command | None = None
+            if self._read_options or self.position not in (0, cursor):
+                check = ("TABLE.LIST", "LIMIT", 0, *self._get_read_options(False, start_time))
+            try:
+                return node.read_pool.execute_wait(command, check)
+            except SnapshotLostError as error:  # Both have the code EXPIRED.
+                raise CursorExpiredError(str(error)) from None
+            except RefusalError as error:
+                is_searching = is_searching or "still reading the history" in str(error)
+                raise
 
-        batch = parse_change_batch(self._router.route_read(read_from_node, prefix))
+        while True:
+            try:
+                batch = parse_change_batch(self._router.route_read(read_from_node, prefix))
+                break
+            except UnavailableError:
+                # A node's search continues between requests, and can take longer than retry_timeout.
+                if not is_searching or time.monotonic() >= start_time + MAX_LONG_READ_S:
+                    raise
+                is_searching = False
         if batch.cursor > self.position:
             self._advance_position(batch.cursor)
+        if batch.cursor == cursor and wait > 0 and self._read_options:
+            # The node may have been cut off during the wait, after the check of max_staleness.
+            return self.read_changes(cursor, prefix=prefix, limit=limit, wait=0)
         return batch
 
     def iterate_changes(self, cursor: int, *, prefix: Data = b"", limit: int = 1000) -> Iterator[ChangeBatch]:

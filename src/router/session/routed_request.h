@@ -60,11 +60,11 @@ struct RoutedRequest {
   // Of a request that any node can answer:
   LatencyClass latency_class = LatencyClass::kUnbounded;  // If it needs no wait.
   uint8_t attempt_count = 0;                              // Those whose replies are still expected.
-  bool may_wait = false;                                  // An attempt needed a proof, or a position that its node lacked.
-  bool is_wait_long = false;                              // It has waited for longer than the default of WAIT.
-  bool was_stale_on_arrival = false;                      // Of `reply`, although the router did not hold it back.
-  bool has_diverged = false;                              // A node has answered DIVERGED to `tenant_position`.
-  bool closes_after_refusal = false;                      // See may_misparse_refusal().
+  bool may_wait = false;              // An attempt needed a proof, or a position that its node lacked.
+  bool is_wait_long = false;          // It has waited for longer than the default of WAIT.
+  bool was_stale_on_arrival = false;  // Of `reply`, although the router did not hold it back.
+  bool has_diverged = false;          // A node has answered DIVERGED to `tenant_position`.
+  bool closes_after_refusal = false;  // See may_misparse_refusal().
   uint32_t argument_count = 0;
   const Command* command = nullptr;  // Of a read.
   std::optional<ByteRange> table;    // The first that a read names, like the next one.

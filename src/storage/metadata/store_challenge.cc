@@ -19,7 +19,8 @@ Task<Status> read_challenge_object(ObjectStore& store, uint64_t object_id) {
   if (has_error_code(object, ErrorCode::kNotFound)) {
     const Result<bool> is_listed = co_await is_object_listed(store, key, Priority::kControl);
     if (!is_listed) co_return make_error(ErrorCode::kUnavailable, "{}", is_listed.error().message);
-    if (*is_listed) co_return make_error(ErrorCode::kUnavailable, "the store lists object '{}', but did not find it", key);
+    if (*is_listed)
+      co_return make_error(ErrorCode::kUnavailable, "the store lists object '{}', but did not find it", key);
   }
   co_return tl::unexpected(object.error());
 }
