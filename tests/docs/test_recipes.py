@@ -74,3 +74,14 @@ def test_indexer_reloads_no_purged_row(cluster, connect):
     indexer = load_recipe("update_index", session=session)
     indexer["update_index"](position)
     assert indexer["search"]("kettle") == ["1"]
+
+
+def test_indexer_passes_rows_that_are_not_utf8(cluster, connect):
+    session = connect(cluster.start_primary(create_history="24h")).create_session()
+    session.create_tables("acme:products")
+    indexer = load_recipe("update_index", session=session)
+    indexer["update_index"](session.put("acme:products", b"\xe9", b"caf\xe9 kettle"))
+    indexer["update_index"](session.put("acme:products", b"\xff", b"\xff kettle"))
+    assert indexer["search"]("kettle") == ["\\xe9", "\\xff"]
+    indexer["update_index"](session.delete("acme:products", b"\xe9"))
+    assert indexer["search"]("kettle") == ["\\xff"]
