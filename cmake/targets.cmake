@@ -30,7 +30,9 @@ function(fstore_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} fstore_test_main)
   # CTest starts tests in descending order of cost. The longest tests of these suites would otherwise finish last.
   set(cost 0)
-  if(name MATCHES "^(membership|prewarm|quorum|table)$")
+  if(name MATCHES "^(prewarm|router)$")
+    set(cost 200)
+  elseif(name MATCHES "^(checkpoint|membership|quorum|table)$")
     set(cost 100)
   endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

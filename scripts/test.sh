@@ -77,14 +77,28 @@ run_pytest() {
     --durations=5 "${@:2}" | tee --append build/pytest.log
 }
 
-# test_preset PRESET PYTEST_ARGUMENT...
-test_preset() {
-  run_step "Unit tests ($1)" ctest --preset "$1" --parallel "$job_count" --timeout 600 --no-tests=error
-  run_step "Tests on real processes ($1)" run_pytest "$@"
+# run_ctest PRESET ARGUMENT...
+run_ctest() { ctest --preset "$1" --parallel "$job_count" --timeout 600 --no-tests=error "${@:2}"; }
+
+test_release_preset() {
+  local simulation_pattern='^simulation\.SimulationTest\.Seeds'
+  run_step "Unit tests (release)" run_ctest release --exclude-regex "$simulation_pattern"
+  # Each of these keeps one core busy for minutes, in virtual time.
+  set -m
+  run_ctest release --tests-regex "$simulation_pattern" </dev/null >build/simulation.log 2>&1 &
+  set +m
+  background_pids[simulation]=$!
+  ((job_count >= 16)) || run_step "Simulation (release)" wait_for_background simulation
+  run_step "Tests on real processes (release)" run_pytest release tests -m 'not released and not heavy'
+  ((job_count < 16)) || run_step "Simulation (release)" wait_for_background simulation
 }
 
-# An instrumented cluster needs about two cores for its workload. With less, its nodes refuse reads as overloaded.
-test_sanitizer_preset() { pytest_worker_count=$((job_count < 4 ? 1 : job_count * 3 / 8)) test_preset "$1" -m sanitizer; }
+test_sanitizer_preset() {
+  run_step "Unit tests ($1)" run_ctest "$1"
+  # An instrumented cluster needs about two cores for its workload. With less, its nodes refuse reads as overloaded.
+  pytest_worker_count=$((job_count < 4 ? 1 : job_count * 3 / 8)) \
+    run_step "Tests on real processes ($1)" run_pytest "$1" -m sanitizer
+}
 
 install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
@@ -120,7 +134,7 @@ done
 
 for stage; do
   case $stage in
-    release) test_preset release tests -m 'not released and not heavy' ;;
+    release) test_release_preset ;;
     history)
       build_preset release fstore
       run_step "Fault tests with a history" run_pytest release --history -m 'not released and not heavy'

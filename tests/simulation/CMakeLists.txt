@@ -22,4 +22,5 @@ endif()
 add_executable(simulation_test cluster_test.cc simulation_test.cc store_auditor_test.cc)
 target_link_libraries(simulation_test PRIVATE fstore_simulation GTest::gmock GTest::gtest_main)
 target_compile_definitions(simulation_test PRIVATE FSTORE_IS_SANITIZED=$<BOOL:$<1:${FSTORE_SANITIZERS}>>)
-gtest_discover_tests(simulation_test TEST_PREFIX simulation. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+gtest_discover_tests(simulation_test TEST_PREFIX simulation. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     PROPERTIES COST 200)
