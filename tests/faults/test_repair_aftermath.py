@@ -145,3 +145,21 @@ def test_repair_of_a_standby_needs_an_accepted_loss(cluster, standby):
     position = client.write("ROW.PUT", "t", "4", "value")
     copier.wait_for_position(position, "checkpoint_position")
     standby.start_follower().connect().read("ROW.GET", "t", "4", "AFTER", position)
+
+
+def test_copy_does_not_replace_a_backup_of_discarded_writes(cluster, standby):
+    primary = start_primary_after_last_checkpoint(cluster)
+    _, _, (_, lost_key), _ = write_rows(cluster, primary, "1234")
+    primary.kill()
+    backup_url = format_store_url(standby.store_port)
+    run_successfully(cluster, "copy", to=backup_url)
+    cluster.store.delete_object(lost_key)
+    run_successfully(cluster, "repair", apply=True, accept_data_loss=True)
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    write_rows(cluster, primary, "5")
+    primary.kill()
+
+    result = run_command(cluster, "copy", to=backup_url)
+
+    assert (result.returncode, "the source has lost writes" in result.stderr) == (1, True), result
+    assert read_tables(standby.start_primary().connect())[b"t"].keys() == {b"1", b"2", b"3", b"4"}

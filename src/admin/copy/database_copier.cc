@@ -134,7 +134,10 @@ class DatabaseCopier {
   }
 
   Status claim_prefix() {
-    destination_.set_source_gaps(catalog_.position_gaps);
+    // The catalog has the gap of a repair only from the first checkpoint after a write on.
+    PositionGaps gaps = catalog_.position_gaps;
+    for (const CopyOrigin& origin : root_.origins) gaps.add_gap(origin.get_gap());
+    destination_.set_source_gaps(std::move(gaps));
     Root source = root_;
     source.database_id = root_.get_public_id(source_.get_store().get_location());
     // The backups that 0.3.0 began all have the key namespace 0, and different packs with equal ids.
