@@ -81,6 +81,14 @@ The reads began when the coverage had reached 100% and all followers were ready.
 The followers adopted 1.0 checkpoints a second, and were at most 6 behind. Their memory had grown to 6 GiB of its 20, so the caches were still filling.
 
 **Not explained:** a follower sent 8,600 requests a second to its peers for 4,400 reads, and received 37 MB/s from them. Only 42% of the reads waited for a peer, and hedges were negligible. The rest may be the warming of checkpoints,
-the loading of the index, or probes. The first run's records no longer exist, so I could not compare that count. It should be counted for both versions on one machine, with cache-only nodes.
+the loading of the index, or probes. The first run's records no longer exist, so I could not compare that count.
+
+On one machine, this version sends fewer such requests than 0.5.0. A follower with 64 MiB of memory and no disk read 300 MiB of rows from two cache-only nodes, at 1,000 reads/s, in two runs of 20 s each.
+The small run does not reach the 1.9 requests per read, so those remain unexplained.
+
+| Requests to peers per read | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| At 1 write/s | 0.71, 0.75 | 0.59, 0.59 |
+| At 2,000 writes/s | 0.84, 0.98 | 0.73, 0.73 |
 
 The soak and its trial runs cost 145 core-hours, and this run 161.
