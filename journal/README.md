@@ -22,7 +22,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [A deadline for warming](warming-deadline.md)
 - [Garbage collection](garbage-collection.md)
 - [Formats that can evolve](format-versions.md)
-- [Writing only the two newest stored formats](old-formats.md)
+- [Writing only the newest stored format](old-formats.md)
 - [Subsystems and page sources](source-layout.md)
 - [The primary's control thread: rows per second, and the commit's latency](write-throughput.md)
 - [Warming from the new packs](warming-from-packs.md)

@@ -1,4 +1,4 @@
-# Writing only the two newest stored formats
+# Writing only the newest stored format
 
 ## Problem
 
@@ -36,11 +36,44 @@ new field, including those that 0.4.0 raised to format 4. If `nodes` is lost, or
 The suite imitates 0.3.0 by deleting `nodes`, and fences nodes of 0.1.0, so that CI builds two releases instead of three. Both tests also passed once with the real 0.3.0,
 where a disk cache that was kept through the migration was not named.
 
+## Format 4 is only read too
+
+Since [the claim migrates format 4](bug-format-4-accepts-lost-tokens.md), no primary or import of this version sees a format before 5. Version 0.6.0 therefore deleted:
+
+- The merge policies of formats 1 to 4, the filter in the root of a run, and the merges that rewrote large leaves.
+- The format parameter of page compression, the checkpoints without position gaps, and the refusal of deadlines.
+- The choice of a copy's format, and the restore's fallback for a primary without a tenant rule.
+
+A follower used the old policies to repeat the merges of a primary of 0.5.0 in format 4. It now repeats them with the one policy. Each rebuilt page is compared with its checksum, so it fetches those that differ.
+These are the reads of the store by two followers of one such primary, during 30 rounds of scattered writes, in one run each:
+
+| Tables | With the old policies | Without them |
+| --- | --- | --- |
+| 20 of 5,000 rows | 138 GETs, 0.5 MB | The same |
+| 2 of 100,000 rows | 241 GETs, 14.2 MB | 258 GETs, 20.6 MB |
+
+That cost ends with `fstore upgrade`, or the first takeover by this version.
+
+The unit tests had built their trees with the policy of format 1 by default, and now use the real one. `StoredTable::add_old_format_run()` builds the old shapes, which reads, merges and relocations must still handle.
+One test went with its subject, the bound on the runs that an update of format 4 absorbs.
+
+Three checks of `fstore upgrade` were removed when format 4 stopped being written, although the command still raises it under a primary of 0.5.0. They are back:
+
+| Check | Now |
+| --- | --- |
+| The audit of the cache tiers raised the format under faults, and every node followed | `test_format_upgrade_under_faults_keeps_the_guarantees`, with shared disks and nodes of both versions |
+| The audit of the upgrade ran the command after the last node | The same; it finds format 5 |
+| A late root of format 4 follows the command | The case with `is_upgraded` in `test_outdated_root_destroys_no_table`, under a primary of 0.5.0 |
+
 ## What stays
 
 | Code | Reason |
 | --- | --- |
-| The merge policies of formats 1 and 2 | A follower repeats the merges of a primary of 0.4.0, which may still write them. The tests also need them to build the trees that old databases have. |
+| The encoders of old object versions | One function both encodes and decodes each object. A repair keeps the root's format, and `fstore history --keep` writes a root of format 4 under a primary of 0.5.0. |
+| `--create-format` | Options of 0.5.0 may name format 5. The simulation creates a root of format 4 with the same field, to race with the migration. |
+| The refusal of a primary that sends no `Hello` | Otherwise a promotable follower would take a healthy primary of 0.1.0 for dead, and migrate its database, which cannot be undone. |
+| The deletion of the hot set and the cache files of 0.1.0 | They hold keys and rows, which a purge must not leave behind. A database can go from 0.1.0 directly to this version. |
+| Import journals of 0.1.0, without a token | An attempt that does not decode counts as none, so a committed import would be repeated. |
 | Log checks without in-flight counts | The log of an old database is read before and during its migration. |
-| Cached packs without a trailer | 0.4.0 keeps the disk caches of 0.2.0, and this version keeps those of 0.4.0. |
-| Reserved fields in replication messages | Fields are positional, and 0.4.0 sends and reads them. |
+| Cached packs without a trailer | Every version since 0.2.0 keeps the disk cache of its predecessor, so a node of 0.5.0 may hold and send them. |
+| Reserved fields in replication messages | Fields are positional, and 0.5.0 sends and reads them. |

@@ -24,7 +24,7 @@ namespace {
 using bench::KeyNumber;
 using bench::TableNumber;
 
-constexpr TableLayout kLayout{.format = kNewestStoredFormat};
+constexpr TableLayout kLayout;
 constexpr int kStepsPerSecond = 50;
 
 struct Settings {
@@ -49,7 +49,7 @@ void set_peak_rates(bench::Options& workload) {
 class CountingDisk final : public CacheSource, public RangeReader, public PageSink {
  public:
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
-    const StoredPage stored = encode_page(bytes, kLayout.format, buffer_);
+    const StoredPage stored = encode_page(bytes, buffer_);
     const auto length = static_cast<uint32_t>(stored.bytes.size());
     auto& [pack, offset] = pack_ends_.at(static_cast<size_t>(lifetime));
     if (offset == 0 || offset + length > kMaxPackBytes) std::tie(pack, offset) = std::pair(++pack_count_, 0);

@@ -37,9 +37,7 @@ size_t decompress_lz4(std::string_view input, std::string& output) {
 
 Codec make_product_codec() {
   return {"encode_page",
-          [](std::string_view input, std::string& output) {
-            return encode_page(input, StoredFormat::k2, output).bytes.size();
-          },
+          [](std::string_view input, std::string& output) { return encode_page(input, output).bytes.size(); },
           decompress_lz4};
 }
 

@@ -200,11 +200,10 @@ class LayoutBenchmark final : public PageSink {
 
 // The default layout, and then each parameter varied by itself.
 std::vector<TableLayout> list_layouts() {
-  std::vector<TableLayout> layouts{{.format = kNewestStoredFormat}};
+  std::vector<TableLayout> layouts(1);
   const auto vary_parameter = [&](uint32_t TableLayout::* parameter, std::initializer_list<uint32_t> values) {
     for (const uint32_t value : values) {
-      if (value != TableLayout().*parameter)
-        layouts.emplace_back(TableLayout{.format = kNewestStoredFormat}).*parameter = value;
+      if (value != TableLayout().*parameter) layouts.emplace_back().*parameter = value;
     }
   };
   vary_parameter(&TableLayout::merge_threshold_bytes, {0, 256 * kKiB, kMiB, 4 * kMiB});

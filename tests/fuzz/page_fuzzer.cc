@@ -52,7 +52,7 @@ void damage_bytes(FuzzedDataProvider& input, std::string& bytes) {
 
 void decode_damaged_page(FuzzedDataProvider& input, std::string_view page) {
   std::string buffer;
-  const StoredPage stored = encode_page(page, kNewestStoredFormat, buffer);
+  const StoredPage stored = encode_page(page, buffer);
   std::string damaged(stored.bytes);
   damage_bytes(input, damaged);
   const PageReference reference{

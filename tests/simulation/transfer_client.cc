@@ -66,7 +66,7 @@ class TransferClient {
     // The pages are built here first, so that their upload can be late or fail.
     PageEnvironment pages;
     TestImport import(pages.bucket, lease, pages.fetcher, random_.draw_scaled(200, 2 * kKiB),
-                      store_.get_root().stored_format);
+                      /*compresses_pages=*/true);
     const Request commit = build_tables(import, std::move(tables));
     const std::vector<std::string> keys = pages.bucket.get_keys();
     for (const std::string& key : keys) {

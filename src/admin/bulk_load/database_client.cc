@@ -69,7 +69,6 @@ Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClien
   FSTORE_RETURN_IF_ERROR(root);
   if (options.access == StoreAccess::kWrite) FSTORE_RETURN_IF_ERROR(check_format_is_writable(*root));
   database->database_id_ = root->database_id;
-  database->stored_format_ = root->stored_format;
   return database;
 }
 

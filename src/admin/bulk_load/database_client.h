@@ -45,8 +45,6 @@ class DatabaseClient {
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
   [[nodiscard]] uint64_t get_database_id() const { return database_id_; }
-  // Has the stored format that the database had when it was opened.
-  [[nodiscard]] TableLayout get_table_layout() const { return {.format = stored_format_}; }
   [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
   [[nodiscard]] const std::string& get_store_url() const { return options_.store.url; }
   [[nodiscard]] const client::Connector& get_connector() const { return options_.connector; }
@@ -117,7 +115,6 @@ class DatabaseClient {
   const std::atomic<bool>& is_interrupted_;
   std::atomic<TimePoint> warning_time_ = kDistantPast;
   uint64_t database_id_ = 0;
-  StoredFormat stored_format_ = kNewestStoredFormat;
   TaskRunner runner_{"database-client"};
   std::unique_ptr<ObjectStore> store_;  // Its threads post to `runner_`.
   std::optional<NodeVerifier> verifier_;

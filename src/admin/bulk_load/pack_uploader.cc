@@ -20,7 +20,7 @@ PackUploader::PackUploader(DatabaseClient& database, PackIdRange& pack_ids, size
 
 PageReference PackUploader::write_page(std::string_view bytes, PageLifetime lifetime) {
   FSTORE_CHECK(is_valid_page(bytes));
-  const StoredPage page = encode_page(bytes, database_.get_table_layout().format, compression_buffer_);
+  const StoredPage page = encode_page(bytes, compression_buffer_);
   saved_bytes_ += page.saved_bytes;
   std::optional<PackBuilder>& pack = open_packs_.at(static_cast<size_t>(lifetime));
   if (pack && !pack->can_append_page(page, kPackBytes)) start_upload(pack);

@@ -377,16 +377,12 @@ Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
                       "the source is the last of {} generations of copies; use fstore export and fstore import",
                       source_.origins.size());
   }
-  // The release that wrote a backup can open it for as long as it can open the source.
-  const StoredFormat stored_format =
-      previous_root_ ? std::max({previous_root_->stored_format, source_.stored_format, kOldestWritableFormat})
-                     : kNewestStoredFormat;
   Root root{.database_id = database_id_,
             .term = term,
             .checkpoint = {1, point},
             .catalog_checkpoint_id = 1,
             .checkpoint_terms = {own_term_},
-            .stored_format = stored_format,
+            .stored_format = kNewestStoredFormat,
             .history_window_ms = source_.history_window_ms,
             .origins = source_.origins,
             .key_namespace = key_namespace_,

@@ -175,15 +175,13 @@ class Restorer {
   Status prepare_names(Position source_position, std::span<const std::string> source_names) {
     summary_.source_position = source_position;
     FSTORE_RETURN_IF_ERROR(derive_names(source_names));
-    const Result<std::optional<TenantRule>> primary_rule = fetch_tenant_rule(database_);
-    FSTORE_RETURN_IF_ERROR(primary_rule);
+    const Result<TenantRule> rule = fetch_tenant_rule(database_);
+    FSTORE_RETURN_IF_ERROR(rule);
     if (options_.allows_multiple_tenants || (options_.is_whole_database && !options_.new_prefix)) {
-      sends_multitenant_ = primary_rule->has_value();  // 0.4.0 does not know the keyword.
+      sends_multitenant_ = true;
     } else {
-      // With depth 0, no prefix may end inside a component of a name.
-      const TenantRule rule = primary_rule->value_or(TenantRule{.depth = 0});
-      FSTORE_RETURN_IF_ERROR(check_destination_tenants(rule));
-      FSTORE_RETURN_IF_ERROR(check_source_tenants(rule, source_names));
+      FSTORE_RETURN_IF_ERROR(check_destination_tenants(*rule));
+      FSTORE_RETURN_IF_ERROR(check_source_tenants(*rule, source_names));
     }
     return is_replacing() ? Status() : check_names_are_free();
   }

@@ -25,7 +25,7 @@ std::optional<size_t> find_info_number(const std::string& info, absl::string_vie
 
 }  // namespace
 
-Result<std::optional<TenantRule>> fetch_tenant_rule(DatabaseClient& database) {
+Result<TenantRule> fetch_tenant_rule(DatabaseClient& database) {
   std::string command;
   client::append_command(command, {"INFO", "tenantrule"});
   const Result<std::vector<PrimaryReply>> replies = database.call_primary(command, 1);
@@ -35,7 +35,9 @@ Result<std::optional<TenantRule>> fetch_tenant_rule(DatabaseClient& database) {
     return make_error(ErrorCode::kInvalidArgument, "the primary refused INFO: {}", reply.error);
   const std::optional<size_t> separator = find_info_number(reply.strings.front(), "tenant_separator_byte:");
   const std::optional<size_t> depth = find_info_number(reply.strings.front(), "tenant_depth:");
-  if (!separator || !depth) return std::nullopt;
+  if (!separator || !depth) {
+    return make_error(ErrorCode::kUnsupported, "the primary's INFO lacks tenant_separator_byte or tenant_depth");
+  }
   return TenantRule{static_cast<char>(*separator), *depth};
 }
 

@@ -8,8 +8,8 @@
 
 namespace fstore::transfer {
 
-// Returns the primary's --tenant-separator and --tenant-depth, or nothing if it runs 0.4.0.
-Result<std::optional<TenantRule>> fetch_tenant_rule(DatabaseClient& database);
+// Returns the primary's --tenant-separator and --tenant-depth.
+Result<TenantRule> fetch_tenant_rule(DatabaseClient& database);
 
 // Whether `prefix`, with which all `table_names` start, includes the whole tenant name of each.
 bool are_in_named_tenant(std::span<const std::string> table_names, std::string_view prefix, const TenantRule& rule);

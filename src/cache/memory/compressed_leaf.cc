@@ -26,7 +26,7 @@ bool compress_leaf(std::string_view page_bytes, std::string_view block, std::str
   // verify_page() accepts a leaf with a filter, which no writer produces.
   if (PageView(page_bytes.data()).get_tags_offset() != sizeof(PageView::Header)) return false;
   std::string buffer;
-  if (block.empty()) block = encode_page(page_bytes, StoredFormat::k2, buffer).bytes;
+  if (block.empty()) block = encode_page(page_bytes, buffer).bytes;
   if (block.size() == page_bytes.size()) return false;
   output.assign(page_bytes.substr(0, get_index_bytes(page_bytes))).append(block);
   return true;

@@ -188,7 +188,9 @@ CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const Tab
       recount_(background.recount),
       fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
       flush_queue_(context.workers.flush, kMaxStagedPackCount * packs.get_pack_bytes()),
-      page_list_{layout} {}
+      page_list_{layout} {
+  page_list_.layout.format = kNewestStoredFormat;
+}
 
 absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
     std::span<const std::shared_ptr<const Memtable>> memtables, const SparsePacks& sparse_packs,

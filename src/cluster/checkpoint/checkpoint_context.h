@@ -26,7 +26,7 @@ struct CheckpointOptions {
   Duration kept_checkpoint_interval = kKeptCheckpointInterval;
   TableLayout layout;
   size_t pack_bytes = kMaxPackBytes;
-  // Where the stored format allows it. Off only in tests whose sizes are meant as stored bytes.
+  // Off only in tests whose sizes are meant as stored bytes.
   bool compresses_pages = true;
   // Bounds the memory of rewriting: up to three batches of sparse packs are held at a time, each with the size of this
   // many packs, both as stored and decompressed.

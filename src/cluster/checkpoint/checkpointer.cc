@@ -74,8 +74,7 @@ Task<> Checkpointer::run() {
 }
 
 Task<> Checkpointer::load_catalog() {
-  options_.layout.format = context_.roots.get_newest_root()->stored_format;  // It decides which merges are overdue.
-  std::set<TableId> overdue_tables;                                          // In any of the manifests.
+  std::set<TableId> overdue_tables;  // In any of the manifests.
   for (Backoff backoff;; co_await backoff.sleep()) {
     catalog_ = {};
     tables_ = {};
@@ -285,8 +284,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   const TimePoint start_time = get_current_time();
   TaskGroup renewal;
   renewal.spawn(renew_credits_during_outage());
-  options_.layout.format = context_.roots.get_newest_root()->stored_format;
-  packs_.set_page_format(options_.compresses_pages ? options_.layout.format : StoredFormat::k1);
+  packs_.set_page_compression(options_.compresses_pages);
   SparsePacks sparse_packs;
   if (sparse_packs_ && sparse_packs_->is_ready()) {
     sparse_packs = sparse_packs_->take_value();
@@ -327,11 +325,9 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     co_return Status();
   }
 
-  if (options_.layout.format >= StoredFormat::k5) {
-    output.manifest.position_gaps = context_.engine.get_snapshot()->position_gaps->list_gaps(
-        root_.root.checkpoint.point.position, catalog_.checkpoint.point.position);
-    for (const PositionGap& gap : output.manifest.position_gaps) catalog_.position_gaps.add_gap(gap);
-  }
+  output.manifest.position_gaps = context_.engine.get_snapshot()->position_gaps->list_gaps(
+      root_.root.checkpoint.point.position, catalog_.checkpoint.point.position);
+  for (const PositionGap& gap : output.manifest.position_gaps) catalog_.position_gaps.add_gap(gap);
   // Before the manifest, which is evidence of the log up to its cut.
   const BatchCursor floor_batch = co_await feedback_->stored_cuts.wait_until_stored(
       catalog_.checkpoint.point.next_slot.sequence, root_.root.floor_batch);

@@ -30,29 +30,26 @@ constexpr uint64_t kToleranceDecayDivisor = 8;
 constexpr uint64_t kToleratedDeferralFactor = 2;
 
 // The runs that a merge reserves must leave space for new ones, or the table has no credit until that merge ends.
-// Followers of the earlier formats expect the rows of one run.
 size_t compute_max_source_run_count(const TableLayout& layout) {
-  return layout.format >= StoredFormat::k5 ? std::min(kMaxSourceRunCount, kRunCountLimitFactor * layout.max_run_count)
-                                           : 1;
+  return std::min(kMaxSourceRunCount, kRunCountLimitFactor * layout.max_run_count);
 }
 
 // The backlog of a table relative to its size.
 double compute_excess_ratio(const TableDescriptor& table, uint64_t unmerged_bytes, const TableLayout& layout) {
   const uint64_t allowed_bytes =
-      compute_max_deferred_bytes(table, layout) + kMinLimitThresholdCount * layout.merge_threshold_bytes;
+      compute_max_deferred_bytes(table) + kMinLimitThresholdCount * layout.merge_threshold_bytes;
   return std::max(static_cast<double>(unmerged_bytes) / static_cast<double>(allowed_bytes + 1) - 1, 0.0);
 }
 
 uint64_t compute_tolerance_bytes(const TableDescriptor& table, const CheckpointOptions& options) {
-  return kToleratedDeferralFactor * compute_max_deferred_bytes(table, options.layout) + options.tolerated_backlog_bytes;
+  return kToleratedDeferralFactor * compute_max_deferred_bytes(table) + options.tolerated_backlog_bytes;
 }
 
 }  // namespace
 
 bool exceeds_takeover_tolerance(const TableDescriptor& table, const CheckpointOptions& options) {
   return table.runs.size() >= 2 * kRunCountLimitFactor * options.layout.max_run_count ||
-         count_run_bytes(table) >
-             compute_max_deferred_bytes(table, options.layout) + compute_tolerance_bytes(table, options);
+         count_run_bytes(table) > compute_max_deferred_bytes(table) + compute_tolerance_bytes(table, options);
 }
 
 MergeBacklog::~MergeBacklog() { context_.engine.get_background_times().merges.set_backlog({}); }
@@ -92,8 +89,7 @@ void MergeBacklog::update_entry(const CatalogEntry& table) {
   entry.table = table.descriptor;
   entry.tenant = get_tenant_id(tenant_rule_.get_tenant_name(table.name));
   entry.unmerged_bytes = count_unmerged_bytes(table.id, entry.table);
-  entry.backlog_bytes =
-      entry.unmerged_bytes - std::min(entry.unmerged_bytes, compute_max_deferred_bytes(entry.table, options_.layout));
+  entry.backlog_bytes = entry.unmerged_bytes - std::min(entry.unmerged_bytes, compute_max_deferred_bytes(entry.table));
   // An unreadable table has no limit, and must not find its writes stopped when it has one again.
   entry.tolerated_bytes = compactor_.get_table_state(table.id).is_unreadable
                               ? compute_max_tolerated_bytes(entry)
@@ -238,14 +234,13 @@ WriteCredits::Grants MergeBacklog::compute_credits() const {
   std::vector<LimitedTable> tables;
   std::map<TenantId, uint64_t> table_counts;
   for (const auto& [id, entry] : entries_) {
-    const double excess_run_share =
-        layout.format >= StoredFormat::k5 ? static_cast<double>(entry.table.runs.size()) / run_count_limit - 1 : 0;
+    const double excess_run_share = static_cast<double>(entry.table.runs.size()) / run_count_limit - 1;
     statistics.pending_bytes += entry.unmerged_bytes;
     statistics.backlog_bytes += entry.backlog_bytes;
     statistics.max_run_count = std::max<uint64_t>(statistics.max_run_count, entry.table.runs.size());
     if (entry.backlog_bytes <= min_limit_bytes / 2 && excess_run_share <= 0) continue;
     if (compactor_.get_table_state(id).is_unreadable) continue;
-    const uint64_t limit_bytes = compute_max_deferred_bytes(entry.table, layout) / kDeferredLimitDivisor;
+    const uint64_t limit_bytes = compute_max_deferred_bytes(entry.table) / kDeferredLimitDivisor;
     tables.push_back({id, entry.tenant, static_cast<double>(entry.backlog_bytes - entry.tolerated_bytes),
                       static_cast<double>(limit_bytes), excess_run_share});
     ++table_counts[entry.tenant];

@@ -31,12 +31,12 @@ class PackWriter {
   }
 
   // Applies to the following calls of create_staged_pages() and encode_page().
-  void set_page_format(StoredFormat format) { page_format_ = format; }
-  [[nodiscard]] StagedPages create_staged_pages() const { return {next_page_id_, page_format_}; }
+  void set_page_compression(bool is_enabled) { compresses_pages_ = is_enabled; }
+  [[nodiscard]] StagedPages create_staged_pages() const { return {next_page_id_, compresses_pages_}; }
   uint64_t allocate_page_id() { return (*next_page_id_)++; }
   // The result is valid until the next call, at most as long as `plain_bytes` is.
   StoredPage encode_page(std::string_view plain_bytes) {
-    return fstore::encode_page(plain_bytes, page_format_, compression_buffer_);
+    return compresses_pages_ ? fstore::encode_page(plain_bytes, compression_buffer_) : StoredPage{plain_bytes};
   }
   PageReference append_page(TableId table, const PageKey& key, const StoredPage& page, PackGroup group);
   // Bounds the memory held by uploads.
@@ -56,7 +56,7 @@ class PackWriter {
   PackId next_pack_;
   size_t pack_bytes_;
   PageIdCounter next_page_id_;
-  StoredFormat page_format_ = StoredFormat::k1;
+  bool compresses_pages_ = false;
   std::string compression_buffer_;
   std::array<PackBuilder, 3> open_packs_;  // Indexed by group.
   TaskGroup uploads_;

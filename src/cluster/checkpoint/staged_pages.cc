@@ -17,7 +17,7 @@ PageReference StagedPages::write_page(std::string_view bytes, PageLifetime lifet
   Page page{.lifetime = lifetime, .is_leaf = PageView(bytes.data()).is_leaf()};
   if (page.is_leaf) {
     FSTORE_CHECK(is_valid_page(bytes));
-    const StoredPage stored = encode_page(bytes, page_format_, compression_buffer_);
+    const StoredPage stored = compresses_pages_ ? encode_page(bytes, compression_buffer_) : StoredPage{bytes};
     page.reference = {.key = {.checksum = compute_hash(bytes)}, .saved_bytes = stored.saved_bytes};
     page.bytes = stored.bytes;
     if (stored.saved_bytes > 0) record_rare_branch("page compressed");

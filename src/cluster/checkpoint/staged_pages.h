@@ -29,8 +29,8 @@ class PackSink : public RelocationSink {
 // completed by the installation.
 class StagedPages final : public PageSink {
  public:
-  StagedPages(PageIdCounter next_page_id, StoredFormat page_format)
-      : next_page_id_(std::move(next_page_id)), page_format_(page_format) {}
+  StagedPages(PageIdCounter next_page_id, bool compresses_pages)
+      : next_page_id_(std::move(next_page_id)), compresses_pages_(compresses_pages) {}
 
   // Called before the first page. Leaves are cached with `admission`, or with kProbation if they are long-lived.
   void enable_caching(PageCache& cache, PageCache::Admission admission) {
@@ -64,7 +64,7 @@ class StagedPages final : public PageSink {
   [[nodiscard]] PageReference resolve_reference(const PageReference& reference) const;
 
   PageIdCounter next_page_id_;
-  StoredFormat page_format_;
+  bool compresses_pages_;
   PageCache* cache_ = nullptr;
   PageCache::Admission admission_ = PageCache::Admission::kNone;
   std::vector<Page> pages_;  // Children precede their parents.

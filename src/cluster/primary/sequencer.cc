@@ -43,11 +43,6 @@ tl::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "{}", reason);
 }
 
-bool needs_upgrade(const Validation& validation, const RootTracker& roots) {
-  const auto* resolved = std::get_if<ResolvedTransaction>(&validation);
-  return resolved != nullptr && resolved->has_deadlines && roots.get_newest_root()->stored_format < StoredFormat::k5;
-}
-
 void count_written_rows(const LogRecord& record, WriteResult& result) {
   for (const Operation& operation : record) {
     if (!operation.changes_row()) continue;
@@ -105,7 +100,6 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  checkpoint_options_.layout.format = replica.roots.get_newest_root()->stored_format;
   const TableId min_table_id = replica.roots.get_newest_root()->get_min_table_id();
   schema_ = {snapshot->names, std::max(snapshot->point.next_table_id, min_table_id), snapshot->leases};
   if (replica.roots.get_own_first_slot().term > 1) schema_.min_table_id = min_table_id;
@@ -218,7 +212,6 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       continue;
     }
     fail_if_packs_are_missing(packs, turn->validation);
-    if (needs_upgrade(turn->validation, replica_.roots)) turn->validation = WriteResult{Outcome::kNeedsUpgrade};
     const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
     if (resolved != nullptr && resolved->copied_bytes > write.size.copied_bytes) {
       const size_t copied_bytes = resolved->copied_bytes;

@@ -131,7 +131,6 @@ struct WriteResult {
     kTableExists,    // `detail` is the table's name.
     kLeaseConflict,  // `detail` is the reason.
     kTooLarge,       // See kMaxCopiedValueBytes.
-    kNeedsUpgrade,   // The stored format has no deadlines.
     kNotInteger,     // `detail` is the table's name and `key` that of the row, as for the following two.
     kOutOfBounds,
     kConflict,

@@ -14,12 +14,12 @@ namespace fstore {
 // True if merging the runs and the new rows into the base makes reads cheaper by enough.
 [[nodiscard]] bool is_base_merge_due(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,
                                      uint64_t new_row_count);
-// The same without new rows. From stored format 5 on, such a merge waits while compactions are busy.
+// The same without new rows. Such a merge waits while compactions are busy.
 [[nodiscard]] bool is_merge_overdue(const TableDescriptor& table, const TableLayout& layout);
 // True if the merge is overdue and must not wait.
 [[nodiscard]] bool is_merge_urgent(const TableDescriptor& table, const TableLayout& layout);
 // Runs of more than this many bytes always make an overdue merge urgent.
-[[nodiscard]] uint64_t compute_max_deferred_bytes(const TableDescriptor& table, const TableLayout& layout);
+[[nodiscard]] uint64_t compute_max_deferred_bytes(const TableDescriptor& table);
 
 // The newest runs that a new run of `new_bytes` absorbs. It leaves the oldest `reserved_run_count` runs alone.
 [[nodiscard]] size_t count_absorbed_runs(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,

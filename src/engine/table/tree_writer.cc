@@ -39,11 +39,6 @@ void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t 
   }
 }
 
-// Followers of stored format 1 repeat merges that read and rewrite every leaf on the path of a row.
-bool is_separate_leaf(const Subtree& subtree, const TableLayout& layout) {
-  return subtree.is_large_leaf() && layout.format >= StoredFormat::k2;
-}
-
 // Writes the pages of one tree and keeps its totals.
 class TreeWriter {
  public:
@@ -86,7 +81,7 @@ class TreeWriter {
       const Row* first_child_row = rows.data();
       const std::span<const Row> child_rows = take_child_rows(page, index, rows);
       const Subtree child = get_child_subtree(page, index);
-      if (!child_rows.empty() && !is_separate_leaf(child, layout_)) {
+      if (!child_rows.empty() && !child.is_large_leaf()) {
         leaves.push_back(child.page);
         continue;
       }
@@ -141,7 +136,7 @@ class TreeWriter {
   // Adds levels above `pages`, which are at `level`, until one page remains.
   Tree finish_tree(Children pages, uint8_t level, std::span<const Row> filter_rows) {
     if (pages.empty()) return {};
-    while (pages.size() > 1 || is_separate_leaf({pages.front().page, level}, layout_)) {
+    while (pages.size() > 1 || Subtree{pages.front().page, level}.is_large_leaf()) {
       FSTORE_CHECK(level < kMaxLevel);
       Children parents;
       write_interior_pages(++level, pages, filter_rows, parents);
@@ -153,11 +148,9 @@ class TreeWriter {
 
  private:
   // `filter_rows` is empty, or has all keys below `children`. Returns those for the filter of the parent of `slice`.
-  [[nodiscard]] std::span<const Row> select_filter_rows(uint8_t level, std::span<const ChildEntry> children,
-                                                        std::span<const ChildEntry> slice,
-                                                        std::span<const Row> filter_rows) const {
-    if (layout_.format < StoredFormat::k5)
-      return slice.size() == children.size() ? filter_rows : std::span<const Row>();
+  [[nodiscard]] static std::span<const Row> select_filter_rows(uint8_t level, std::span<const ChildEntry> children,
+                                                               std::span<const ChildEntry> slice,
+                                                               std::span<const Row> filter_rows) {
     if (level > 1) return {};
     TreeNode range{.lower_key = slice.front().first_key};
     if (&slice.back() != &children.back()) range.upper_key = (&slice.back() + 1)->first_key;
@@ -218,7 +211,7 @@ MergeInputs load_merge_inputs(const Tree& tree, TreeKind kind, std::span<const R
   if (tree.is_empty()) return {rows.size()};
   MergeInputs inputs;
   const auto load_page = [&](const Subtree& subtree) {
-    if (tree.root.level > 0 && is_separate_leaf(subtree, layout)) return PageView();
+    if (tree.root.level > 0 && subtree.is_large_leaf()) return PageView();
     const PageView page = loader.find_page(subtree.page);
     if (!page) inputs.is_complete = false;
     inputs.byte_count += subtree.page.get_plain_length();
@@ -245,7 +238,6 @@ MergeInputs load_merge_inputs(const Tree& tree, TreeKind kind, std::span<const R
 
 Tree merge_into_tree(const Tree& tree, TreeKind kind, std::span<const Row> rows, const TableLayout& layout,
                      PageLoader& loader, PageSink& sink) {
-  FSTORE_CHECK(kind == TreeKind::kBase || layout.format >= StoredFormat::k5);
   Tree merged = tree;
   TreeWriter writer(merged, kind, layout, sink);
   const std::vector<Row> filter_rows = writer.list_filter_rows(tree.root, rows, loader);

@@ -20,8 +20,7 @@ enum class TreeKind : uint8_t { kBase, kRun };
 // On equal keys the row of `newer` wins.
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
 
-// Writes `rows`, deletions included. From stored format 5 on, each parent of leaves gets a filter. Before that, only an
-// interior root does.
+// Writes `rows`, deletions included. Each parent of leaves gets a filter.
 Tree write_run(std::span<const Row> rows, const TableLayout& layout, PageSink& sink);
 
 // The pages of a tree that merging some rows reads.
@@ -37,9 +36,8 @@ struct MergeInputs {
 MergeInputs load_merge_inputs(const Tree& tree, TreeKind kind, std::span<const Row> rows, size_t max_bytes,
                               const TableLayout& layout, PageLoader& loader);
 
-// Applies `rows` to `tree`, rewriting only the pages on their paths, which load_merge_inputs() has pinned. From stored
-// format 2 on, a large leaf is neither read nor rewritten for its neighbors, and gets a parent instead of being a root.
-// TreeKind::kRun needs stored format 5.
+// Applies `rows` to `tree`, rewriting only the pages on their paths, which load_merge_inputs() has pinned. A large leaf
+// is neither read nor rewritten for its neighbors, and gets a parent instead of being a root.
 Tree merge_into_tree(const Tree& tree, TreeKind kind, std::span<const Row> rows, const TableLayout& layout,
                      PageLoader& loader, PageSink& sink);
 

@@ -53,8 +53,6 @@ std::string describe_write_failure(const WriteResult& result) {
                          result.position, quote_text(result.key), quote_text(result.detail));
     case Outcome::kTooLarge:
       return fmt::format("ERR position={} {}", result.position, result.detail);
-    case Outcome::kNeedsUpgrade:
-      return "ERR rows with deadlines need stored format 5; run fstore upgrade";
     case Outcome::kDiverged:
       return "DIVERGED " + result.detail;
     case Outcome::kReadOnly:

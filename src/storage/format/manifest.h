@@ -143,7 +143,7 @@ struct TableLayout {
   uint32_t max_run_count = 5;
   // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
   uint32_t merge_threshold_bytes = 256 * kKiB;
-  StoredFormat format = StoredFormat::k1;  // Never above that of the root.
+  StoredFormat format = StoredFormat::k1;  // Only selects the version of a PageList.
   // From stored format 5 on, the runs that a checkpoint's new run may absorb. Compactions combine the larger ones.
   uint32_t max_absorbed_bytes = kMiB;
 

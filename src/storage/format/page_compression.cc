@@ -31,11 +31,9 @@ bool appears_random(std::string_view bytes) {
 
 }  // namespace
 
-StoredPage encode_page(std::string_view plain_bytes, StoredFormat format, std::string& buffer) {
+StoredPage encode_page(std::string_view plain_bytes, std::string& buffer) {
   const size_t plain_length = plain_bytes.size();
-  if (format < StoredFormat::k2 || plain_length > kMaxCompressedPageBytes || appears_random(plain_bytes)) {
-    return {plain_bytes};
-  }
+  if (plain_length > kMaxCompressedPageBytes || appears_random(plain_bytes)) return {plain_bytes};
   const size_t max_length = plain_length - plain_length / kMinSavingDivisor - 1;
   if (buffer.size() < max_length) buffer.resize(max_length);
   const auto length = static_cast<size_t>(LZ4_compress_default(

@@ -1,4 +1,4 @@
-// The stored form of a page: its plain bytes or, from StoredFormat::k2 on, an LZ4 block. The checksum in its key covers
+// The stored form of a page: its plain bytes or an LZ4 block. The checksum in its key covers
 // the plain bytes, so a follower can rebuild a page without compressing it. See journal/page-compression.md.
 #pragma once
 
@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "storage/format/page_reference.h"
-#include "storage/format/stored_format.h"
 
 namespace fstore {
 
@@ -16,8 +15,8 @@ struct StoredPage {
   uint32_t saved_bytes = 0;  // As in PageReference.
 };
 
-// Compresses the page if `format` allows that and it saves an eighth. The result points into `plain_bytes` or `buffer`.
-StoredPage encode_page(std::string_view plain_bytes, StoredFormat format, std::string& buffer);
+// Compresses the page if that saves an eighth. The result points into `plain_bytes` or `buffer`.
+StoredPage encode_page(std::string_view plain_bytes, std::string& buffer);
 
 // Restores and verifies a page. `output` has the plain length of `reference`.
 Status decode_page(std::string_view stored_bytes, const PageReference& reference, std::span<char> output);

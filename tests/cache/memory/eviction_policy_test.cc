@@ -93,7 +93,7 @@ TEST_F(EvictionPolicyTest, LeafOfALargeDatabaseIsCachedAsItIsStored) {
   cache_.set_database_bytes(10 * cache_.get_capacity_bytes());
   const PagePointer leaf = make_leaves(1, kValueBytes / 4).front();
   std::string buffer;
-  const StoredPage stored = encode_page(leaf->get_bytes(), StoredFormat::k2, buffer);
+  const StoredPage stored = encode_page(leaf->get_bytes(), buffer);
   const PageReference reference{leaf->get_key(), 0, 0, static_cast<uint32_t>(stored.bytes.size()), stored.saved_bytes};
   read_leaf(CachedPage::decode(reference, stored.bytes, CachedPage::Lifetime::kTransient).value());
   EXPECT_TRUE(cache_.find_entry(leaf->get_key())->get_bytes().ends_with(stored.bytes));

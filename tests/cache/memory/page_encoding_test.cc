@@ -292,7 +292,7 @@ TEST(StoredBlockTest, DamageThatPassesVerificationChangesNoRow) {
   std::string bytes;
   build_leaf_page(std::vector<Row>{{"a", value}, {"b", std::string(500, 'b')}}, bytes);
   std::string buffer;
-  const StoredPage stored = encode_page(bytes, StoredFormat::k2, buffer);
+  const StoredPage stored = encode_page(bytes, buffer);
   const PageReference reference{
       {1, compute_hash(bytes)}, 0, 0, static_cast<uint32_t>(stored.bytes.size()), stored.saved_bytes};
   build_leaf_page(std::vector<Row>{{"a", std::string(2000, 'x')}}, bytes);

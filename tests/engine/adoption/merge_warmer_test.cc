@@ -16,7 +16,7 @@ class MergeWarmerTest : public testing::Test, protected PageSink, private Branch
   ~MergeWarmerTest() override { BranchObserver::current = nullptr; }
 
  protected:
-  static constexpr TableLayout kLayout{.format = kNewestStoredFormat};
+  static constexpr TableLayout kLayout{};
 
   MergeWarmerTest() { BranchObserver::current = this; }
 

@@ -22,7 +22,7 @@ class RecordingDisk final : public CacheSource, public RangeReader {
     std::string bytes;
     build_leaf_page(std::vector<Row>{{std::to_string(++page_count_), std::string(2000, 'x')}}, bytes);
     std::string buffer;
-    const StoredPage stored = encode_page(bytes, kNewestStoredFormat, buffer);
+    const StoredPage stored = encode_page(bytes, buffer);
     const auto offset = static_cast<uint32_t>(packs_[pack].size());
     packs_[pack] += stored.bytes;
     return {{page_count_, compute_hash(bytes)},

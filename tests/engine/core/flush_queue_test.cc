@@ -82,7 +82,7 @@ TEST(FlushQueueTest, WorkersStopAtTheLimitOfStagedBytes) {
   std::vector<std::shared_ptr<TableFlush>> flushes;
   std::vector<Future<bool>> results;
   for (const auto& [name, table] : database.get_model()) {
-    StagedPages staged_pages(std::make_shared<std::atomic<uint64_t>>(1), StoredFormat::k1);
+    StagedPages staged_pages(std::make_shared<std::atomic<uint64_t>>(1), /*compresses_pages=*/false);
     flushes.push_back(
         std::make_shared<TableFlush>(inputs, table.id, TableDescriptor(), 0, pages.fetcher, staged_pages));
     results.push_back(queue.submit_flush(flushes.back()));

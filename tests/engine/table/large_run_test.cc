@@ -5,13 +5,13 @@
 namespace fstore {
 namespace {
 
-TEST(LargeRunTest, FilterDoesNotShrinkMergeSteps) {
+TEST(LargeRunTest, FilterOfOldFormatRunDoesNotShrinkMergeSteps) {
   constexpr size_t kStepBytes = 128 * kKiB;
   StoredTable table({.merge_threshold_bytes = 0}, kMiB);
   table.scope = TableUpdate::Scope::kRunsOnly;
   Changes changes;
   for (int index = 0; index < 40'000; ++index) changes[fmt::format("{:07}", index)] = "v";
-  table.apply_changes(changes);
+  table.add_old_format_run(changes);
   ASSERT_GT(table.descriptor.runs.back().root.page.get_plain_length(), kStepBytes / 4);
   table.apply_merge_step(kStepBytes);
   EXPECT_GT(table.progress.byte_count, kStepBytes / 8);
@@ -33,10 +33,10 @@ TEST(LargeRunTest, ProgressIncludesTheInteriorPagesOfLongKeys) {
   EXPECT_LT(copied_bytes, run_bytes);
 }
 
-TEST(LargeRunTest, UpdateInTheNewestFormatLeavesLargeRunsToCompactions) {
+TEST(LargeRunTest, UpdateLeavesLargeRunsToCompactions) {
   PageEnvironment pages;
   PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-  const TableLayout layout{.format = kNewestStoredFormat};
+  const TableLayout layout;
   const std::string value(4 * kMiB, 'v');
   TableDescriptor table;  // Only the sizes of its runs are real.
   for (size_t index = 0; index < 100; ++index) {
@@ -44,27 +44,6 @@ TEST(LargeRunTest, UpdateInTheNewestFormatLeavesLargeRunsToCompactions) {
     ASSERT_EQ(update.get_kept_run_count(), table.runs.size());
     table.runs.insert(table.runs.begin(), {.byte_count = value.size(), .row_count = 1});
   }
-}
-
-TEST(LargeRunTest, UpdateOfTableThatCannotMergeReadsBoundedBytes) {
-  PageEnvironment pages;
-  PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-  const std::string value(4 * kMiB, 'v');
-  constexpr uint64_t kUpdateCount = 1000;
-  TableDescriptor table;  // Only the sizes of its runs are real.
-  uint64_t written_bytes = 0;
-  for (uint64_t index = 0; index < kUpdateCount; ++index) {
-    const TableUpdate update(table, {{"key", value}}, {.format = StoredFormat::k4}, loader,
-                             TableUpdate::Scope::kRunsOnly);
-    const uint64_t total_bytes = count_run_bytes(table) + value.size();
-    table.runs.erase(table.runs.begin(), table.runs.end() - static_cast<ptrdiff_t>(update.get_kept_run_count()));
-    const uint64_t run_bytes = total_bytes - count_run_bytes(table);
-    ASSERT_LE(run_bytes, 64 * kMiB + value.size());
-    table.runs.insert(table.runs.begin(), {.byte_count = run_bytes, .row_count = run_bytes / value.size()});
-    written_bytes += run_bytes;
-  }
-  EXPECT_LE(table.runs.size(), kUpdateCount * value.size() / (16 * kMiB));
-  EXPECT_LE(written_bytes, 8 * kUpdateCount * value.size());
 }
 
 }  // namespace

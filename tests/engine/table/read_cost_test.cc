@@ -9,7 +9,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kLargeValueBytes = 2 * kMiB;
-constexpr TableLayout kLayout{.format = StoredFormat::k2};
+constexpr TableLayout kLayout{};
 
 std::string format_key(size_t number) { return fmt::format("{:012}", number); }
 
@@ -146,8 +146,7 @@ class ReadCostTest : public testing::Test {
   CachedPages cached_pages_ = CachedPages::kNone;
 };
 
-TEST_F(ReadCostTest, ReadsBesideLargeRowOfStoredFormat1DoNotFetchIt) {
-  table_.layout.format = StoredFormat::k1;
+TEST_F(ReadCostTest, ReadsBesideLargeRowDoNotFetchIt) {
   put_rows(0, 2000, 500, 2);
   put_rows(1000, 1001, kLargeValueBytes);
   ASSERT_TRUE(table_.descriptor.runs.empty());
@@ -164,6 +163,17 @@ TEST_F(ReadCostTest, ReadsBesideLargeRowDoNotFetchItIfItIsAloneInItsTree) {
   table_.scope = TableUpdate::Scope::kRunsOnly;
   put_rows(1000, 1001, kLargeValueBytes);
   ASSERT_EQ(table_.descriptor.runs.size(), 1);
+  expect_neighbors_avoid_large_row(1000);
+}
+
+TEST_F(ReadCostTest, MergeGivesAParentToALargeRootLeafOfStoredFormat1) {
+  model_[format_key(1000)] = std::string(kLargeValueBytes, 'v');
+  table_.add_old_format_run({*model_.begin()});
+  table_.descriptor = {table_.descriptor.runs.front()};
+  ASSERT_TRUE(table_.descriptor.base.root.is_large_leaf());
+  EXPECT_GT(measure_gets({format_key(998), format_key(1000)}).byte_count, kLargeValueBytes);
+  put_rows(998, 1003, 500, 4);
+  table_.check_accounting();
   expect_neighbors_avoid_large_row(1000);
 }
 
@@ -217,7 +227,6 @@ TEST_F(ReadCostTest, DeletionsAreMergedByTheBytesThatTheyHide) {
   table_.scope = TableUpdate::Scope::kRunsOnly;
   delete_rows(2000, 4000);
   EXPECT_TRUE(is_merge_overdue(table_.descriptor, kLayout));
-  EXPECT_FALSE(is_merge_overdue(table_.descriptor, {.format = StoredFormat::k1}));
 }
 
 TEST_F(ReadCostTest, ScanOverUnmergedDeletionsTakesFewRounds) {

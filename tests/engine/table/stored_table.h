@@ -21,7 +21,8 @@ struct AccountingSink final : RelocationSink {
 
   PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
     std::string buffer;
-    return append_page({next_page_id++, compute_hash(bytes)}, encode_page(bytes, page_format, buffer));
+    return append_page({next_page_id++, compute_hash(bytes)},
+                       compresses_pages ? encode_page(bytes, buffer) : StoredPage{bytes});
   }
   void release_page(const PageReference& reference) override {
     EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
@@ -43,7 +44,7 @@ struct AccountingSink final : RelocationSink {
 
   MemoryBucket& bucket;
   std::optional<PackId> emptied_pack;
-  StoredFormat page_format = StoredFormat::k1;  // Decides only whether pages are compressed.
+  bool compresses_pages = false;
   PackId pack = 1;
   uint64_t next_page_id = 1;
   std::string body;
@@ -53,17 +54,55 @@ struct AccountingSink final : RelocationSink {
 
 using Changes = std::map<std::string, std::optional<std::string>>;
 
+inline std::vector<Row> list_rows(const Changes& changes) {
+  std::vector<Row> rows;
+  for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
+  return rows;
+}
+
 // A table with its own cache and bucket.
 struct StoredTable {
   StoredTable(const TableLayout& table_layout, size_t cache_bytes) : layout(table_layout), pages(cache_bytes) {}
 
   void apply_changes(const Changes& changes) {
-    std::vector<Row> rows;
-    for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableUpdate update(descriptor, rows, layout, loader, scope, reserved_run_count);
+    TableUpdate update(descriptor, list_rows(changes), layout, loader, scope, reserved_run_count);
     pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
     descriptor = update.write_pages(sink);
+    sink.finish_pack();
+  }
+
+  // Adds a run with the shape of stored formats 1 to 4, in which only an interior root has a filter. A single leaf is
+  // the root even if it is large, as in format 1.
+  void add_old_format_run(const Changes& changes) {
+    const std::vector<Row> rows = list_rows(changes);
+    Tree run{.row_count = rows.size()};
+    std::string buffer;
+    std::vector<ChildEntry> children;
+    const auto write_buffer = [&](std::string_view first_key) {
+      run.byte_count += buffer.size();
+      children.push_back({std::string(first_key), sink.write_page(buffer, PageLifetime::kShort)});
+    };
+    for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
+      size_t byte_count = get_stored_size(rows[end++]);
+      while (end < rows.size() && (byte_count += get_stored_size(rows[end])) <= layout.page_bytes) ++end;
+      build_leaf_page(std::span(rows).subspan(begin, end - begin), buffer);
+      write_buffer(rows[begin].key);
+    }
+    uint8_t level = 0;
+    while (children.size() > 1) {
+      const std::vector<ChildEntry> level_entries = std::exchange(children, {});
+      const std::span<const Row> filter_rows = level_entries.size() <= kMinChildCount ? rows : std::span<const Row>();
+      ++level;
+      for (std::span rest = level_entries; !rest.empty();) {
+        const size_t child_count = std::min(rest.size(), kMinChildCount);
+        build_interior_page(level, rest.first(child_count), filter_rows, buffer);
+        write_buffer(rest.front().first_key);
+        rest = rest.subspan(child_count);
+      }
+    }
+    run.root = {children.front().page, level};
+    descriptor.runs.insert(descriptor.runs.begin(), run);
     sink.finish_pack();
   }
 
@@ -133,7 +172,7 @@ struct StoredTable {
     if (!descriptor.base.is_empty()) trees.push_back(descriptor.base);
     for (const Tree& tree : trees) {
       Tree totals{tree.root};
-      EXPECT_FALSE(layout.format >= StoredFormat::k2 && tree.root.is_large_leaf());
+      EXPECT_FALSE(tree.root.is_large_leaf());
       walk_subtree(tree.root, std::nullopt, reachable, totals);
       EXPECT_TRUE(totals == tree);
     }

@@ -5,8 +5,8 @@
 namespace fstore {
 namespace {
 
-// Seeds from 12 on use stored format 2, and those from 18 on have many large rows.
-StoredFormat choose_format(uint32_t seed) { return seed < 12 ? StoredFormat::k1 : StoredFormat::k2; }
+// Seeds below 12 have uncompressed pages and runs of the old formats, and those from 18 on have many large rows.
+bool has_old_format(uint32_t seed) { return seed < 12; }
 size_t choose_large_row_period(uint32_t seed) { return seed < 18 ? 300 : 15; }
 
 Changes generate_changes(std::mt19937_64& random, size_t count, uint32_t seed) {
@@ -35,10 +35,10 @@ class TableModelTest : public testing::TestWithParam<uint32_t> {};
 TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
-  const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U, choose_format(seed)};
+  const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U};
   StoredTable table(layout, 8 * kKiB);
   StoredTable twin(layout, 8 * kMiB);
-  table.sink.page_format = twin.sink.page_format = layout.format;
+  table.sink.compresses_pages = twin.sink.compresses_pages = !has_old_format(seed);
   RowModel model;
   const auto apply_and_check = [&](const Changes& changes) {
     apply_to_model(changes, model);
@@ -75,13 +75,16 @@ TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows
 TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
-  StoredTable table({32U << (seed % 3 * 3), 1 + seed % 4, 0, choose_format(seed)}, 8 * kKiB);
+  StoredTable table({32U << (seed % 3 * 3), 1 + seed % 4, 0}, 8 * kKiB);
+  table.layout.max_absorbed_bytes = UINT32_MAX;  // No compaction bounds the run count here.
+  table.reserved_run_count = table.source_runs.end;
   table.scope = TableUpdate::Scope::kRunsOnly;
   RowModel model;
   const auto add_run = [&](size_t row_count) {
     const Changes changes = generate_changes(random, row_count, seed);
     apply_to_model(changes, model);
-    table.apply_changes(changes);
+    has_old_format(seed) && table.descriptor.is_empty() ? table.add_old_format_run(changes)
+                                                        : table.apply_changes(changes);
   };
   add_run(700);
   for (int round = 0; !table.descriptor.runs.empty() && !HasFailure(); ++round) {
@@ -102,14 +105,16 @@ TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) 
 TEST_P(TableModelTest, MatchesModelThroughStepsOfAnyConsecutiveRuns) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
-  StoredTable table({32U << (seed % 3 * 3), 64, 0, kNewestStoredFormat, 0}, 8 * kKiB);
+  StoredTable table(
+      {.page_bytes = 32U << (seed % 3 * 3), .max_run_count = 64, .merge_threshold_bytes = 0, .max_absorbed_bytes = 0},
+      8 * kKiB);
   table.scope = TableUpdate::Scope::kRunsOnly;
   RowModel model;
   for (int round = 0; round < 5 && !HasFailure(); ++round) {
     for (size_t count = 1 + random() % 3; count > 0; --count) {
       const Changes changes = generate_changes(random, 1 + random() % 300, seed);
       apply_to_model(changes, model);
-      table.apply_changes(changes);
+      has_old_format(seed) && round < 3 ? table.add_old_format_run(changes) : table.apply_changes(changes);
     }
     const auto run_count = static_cast<uint32_t>(table.descriptor.runs.size());
     const auto begin = static_cast<uint32_t>(random() % run_count);
@@ -137,8 +142,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 24U));
 
 TEST(TableRelocationTest, SearchPinsOnlyPathsToLivePagesAndOneKeyRange) {
   constexpr size_t kRangeBytes = 16 * kKiB;
-  StoredTable table({.page_bytes = 512, .max_run_count = 64, .format = kNewestStoredFormat, .max_absorbed_bytes = 0},
-                    8 * kKiB);
+  StoredTable table({.page_bytes = 512, .max_run_count = 64, .max_absorbed_bytes = 0}, 8 * kKiB);
   table.scope = TableUpdate::Scope::kRunsOnly;
   for (int run = 0; run < 8; ++run) {
     Changes changes;

@@ -42,7 +42,7 @@ TEST_P(TreeHeightTest, IsLogarithmicForAnyKeyOrderAndKeySize) {
   const auto deletions = static_cast<Deletions>(seed / kKeyOrderCount % kDeletionsCount);
   const size_t min_key_bytes = std::array<size_t, 3>{900, 8, kMaxKeyBytes}.at(seed / kKeyOrderCount / kDeletionsCount);
   const size_t max_key_bytes = min_key_bytes + random() % (kMaxKeyBytes - min_key_bytes + 1);
-  StoredTable table({.merge_threshold_bytes = 0, .format = kNewestStoredFormat}, 8 * kMiB);
+  StoredTable table({.merge_threshold_bytes = 0}, 8 * kMiB);
   RowModel model;
   std::deque<std::string> keys;  // In the order of their insertion.
   for (size_t index = 0; index < kInsertionCount; ++index) {

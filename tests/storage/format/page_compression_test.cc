@@ -31,10 +31,10 @@ std::string generate_random_bytes(size_t length, unsigned value_count = 256) {
 
 // A pack of one page.
 struct PackedPage {
-  explicit PackedPage(std::string_view plain_bytes, StoredFormat format = StoredFormat::k2) {
+  explicit PackedPage(std::string_view plain_bytes) {
     std::string buffer;
     PackBuilder pack(make_pack_id(1, 0));
-    reference = pack.append_page(1, {1, compute_hash(plain_bytes)}, encode_page(plain_bytes, format, buffer));
+    reference = pack.append_page(1, {1, compute_hash(plain_bytes)}, encode_page(plain_bytes, buffer));
     const SharedBytes body = std::move(pack).finish_pack();
     stored_bytes = body->substr(0, reference.length);
     directory_bytes = body->substr(reference.length);
@@ -60,14 +60,10 @@ TEST(PageCompressionTest, TextShrinksAndIsRestoredThroughTheDirectory) {
 }
 
 TEST(PageCompressionTest, OtherPagesAreStoredAsInFormat1) {
-  const std::vector<std::pair<std::string, StoredFormat>> cases = {
-      {generate_text(8000), StoredFormat::k1},
-      {generate_text(kMaxCompressedPageBytes), StoredFormat::k2},
-      {generate_random_bytes(8000), StoredFormat::k2},
-      {generate_random_bytes(7500, 64) + generate_text(500), StoredFormat::k2}};
-  for (const auto& [value, format] : cases) {
+  for (const std::string& value : {generate_text(kMaxCompressedPageBytes), generate_random_bytes(8000),
+                                   generate_random_bytes(7500, 64) + generate_text(500)}) {
     const std::string page = build_leaf(value);
-    const PackedPage packed(page, format);
+    const PackedPage packed(page);
     EXPECT_TRUE(packed.stored_bytes == page && !packed.reference.is_compressed());
     EXPECT_TRUE(open_envelope(packed.directory_bytes, PackDirectory::kType, 1));
   }
@@ -76,7 +72,7 @@ TEST(PageCompressionTest, OtherPagesAreStoredAsInFormat1) {
 TEST(PageCompressionTest, RandomPageIsNotPassedToTheCodec) {
   for (size_t length = 500; length < 9000; length += 17) {
     std::string buffer;
-    encode_page(build_leaf(generate_random_bytes(length)), StoredFormat::k2, buffer);
+    encode_page(build_leaf(generate_random_bytes(length)), buffer);
     EXPECT_TRUE(buffer.empty()) << length;
   }
 }
