@@ -40,8 +40,8 @@ def clone_directory(source: Path, target: Path) -> None:
 class CacheAudit(Audit):
     """Four nodes with far less memory than data, one of them without a disk, and a node that has only a disk.
 
-    The database starts in stored format 4. A copy of its prefix runs beside it, on clones of its cache directories. The
-    copy has the same database id, users and member list, and its own clients write other values to the same rows.
+    A copy of the database's prefix runs beside it, on clones of its cache directories. The copy has the same database
+    id, users and member list, and its own clients write other values to the same rows.
     """
 
     GROUPS = [IMPORT_GROUP, COLD_GROUP]  # noqa: RUF012

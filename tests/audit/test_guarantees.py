@@ -13,7 +13,7 @@ from audit.faults import Audit
 from audit.history import ANY_NODE
 from audit.hot_page_faults import HotPageAudit
 from audit.router_faults import LongRouterAudit, RouterAudit
-from audit.upgrade_faults import UpgradeAudit
+from audit.upgrade_faults import FormatUpgradeAudit, UpgradeAudit
 
 
 @pytest.fixture(autouse=True)
@@ -120,6 +120,13 @@ def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, releas
     print("kept disks", audit.kept_disk_count)
     assert audit.kept_disk_count > 0, "no upgraded node used the packs that its earlier version had cached"
     audit.wait_until_packs_are_collected()
+
+
+@pytest.mark.page_store
+@pytest.mark.released
+def test_format_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, released_binary):
+    audit = FormatUpgradeAudit(cluster, pytestconfig.getoption("--seed"), released_binary)
+    run_audit(audit, cluster, pytestconfig, required_checks=())
 
 
 @pytest.mark.page_store

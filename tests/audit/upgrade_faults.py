@@ -8,7 +8,8 @@ from pathlib import Path
 from audit.cache_faults import MEMBER_OPTIONS, CacheAudit
 from audit.faults import Audit
 from audit.tools import SHORT_LEASE_S
-from harness.cluster import Cluster, Node
+from harness.cluster import Cluster, Node, format_options
+from harness.process import run_program
 from harness.waiting import wait_until
 
 FAULTS_PER_STEP = 3
@@ -68,5 +69,41 @@ class UpgradeAudit(Audit):
         time.sleep(3 * SHORT_LEASE_S)
 
     def _set_history(self) -> None:
-        result = self._environment.tools.run_tool("history", "--keep", "5s")
-        assert result.returncode == 0, result.stdout
+        for command in (["upgrade"], ["history", "--keep", "5s"]):
+            result = self._environment.tools.run_tool(*command)
+            assert result.returncode == 0, result.stdout
+
+
+class FormatUpgradeAudit(UpgradeAudit):
+    """`fstore upgrade` raises stored format 4 under a primary of the last release, with one follower of this version.
+
+    That follower is not promotable, because its takeover would migrate the format.
+    """
+
+    def _start_nodes(self) -> list[Node]:
+        nodes = [
+            self._start_node("primary", create_format=4, **MEMBER_OPTIONS),
+            *(self._start_node("follower", promotable=True, **MEMBER_OPTIONS) for _ in range(2)),
+        ]
+        self._cluster.binary = self._new_binary
+        return [*nodes, self._start_node("follower", **MEMBER_OPTIONS)]
+
+    def _enable_log_nodes(self) -> None:
+        if self._has_stored_format(5):
+            super()._enable_log_nodes()
+
+    def _run_rounds(self, is_long: bool) -> None:
+        for inject_fault in [self._kill_primary, self._upgrade_format, self._kill_primary]:
+            time.sleep(1)
+            self._run_fault(inject_fault)
+
+    def _has_stored_format(self, stored_format: int) -> bool:
+        return all(self._get_info(node).get("stored_format") == stored_format for node in self._nodes)
+
+    def _upgrade_format(self) -> None:
+        wait_until(lambda: self._has_stored_format(4), "the format is 4")
+        options = format_options(self._client_options | {"store": self._environment.tools.store_url})
+        result = run_program(self._new_binary, "upgrade", *options)
+        assert result.returncode == 0, result.stderr
+        wait_until(lambda: self._has_stored_format(5), "the format is 5")
+        self._enable_log_nodes()

@@ -13,16 +13,20 @@ pytestmark = pytest.mark.page_store
 OPTIONS = {"retention": "1s", "snapshot_timeout": "200ms"}
 TABLES = generate_tables("t", [20, 3000])
 CASES = [
-    pytest.param(3, False, marks=pytest.mark.released),
-    pytest.param(4, False, marks=pytest.mark.released),  # The successor migrates it, but the late root has format 4.
-    (5, True),
-    (5, False),
+    pytest.param(3, False, False, marks=pytest.mark.released),
+    # The successor or `fstore upgrade` raises the format, but the late root has format 4.
+    pytest.param(4, False, False, marks=pytest.mark.released),
+    pytest.param(4, False, True, marks=pytest.mark.released),
+    (5, True, False),
+    (5, False, False),
 ]
 
 
-@pytest.mark.parametrize(("stored_format", "is_sender_running"), CASES)
+@pytest.mark.parametrize(("stored_format", "is_sender_running", "is_upgraded"), CASES)
 @pytest.mark.parametrize("is_rolled_back", [False, True])  # False is the control.
-def test_outdated_root_destroys_no_table(cluster, request, is_rolled_back, stored_format, is_sender_running):
+def test_outdated_root_destroys_no_table(
+    cluster, request, is_rolled_back, stored_format, is_sender_running, is_upgraded
+):
     binary = request.getfixturevalue("format_4_binary" if stored_format < 5 else "binary")
     former = start_released_primary(cluster, binary, create_history="1d", create_format=stored_format, **OPTIONS)
     former.wait_for_checkpoint(former.connect().write("TABLE.CREATE", "other"))
@@ -35,7 +39,12 @@ def test_outdated_root_destroys_no_table(cluster, request, is_rolled_back, store
     late_root = cluster.store.get_object("root")
     old_packs = cluster.store.list_objects("packs/").keys()
 
-    successor = cluster.start_primary(**OPTIONS)
+    if is_upgraded:
+        successor = start_released_primary(cluster, request.getfixturevalue("released_binary"), **OPTIONS)
+        assert successor.has_info(stored_format=4)
+        assert run_command(cluster, "upgrade").returncode == 0
+    else:
+        successor = cluster.start_primary(**OPTIONS)
     successor.wait_for_checkpoint(successor.connect().write("TABLE.DROP", "t1"))
     time.sleep(8)
     assert not old_packs & cluster.store.list_objects("packs/").keys(), "the pages of t0 have not moved"
