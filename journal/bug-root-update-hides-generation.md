@@ -17,7 +17,7 @@ The next primary started without the writes on the log nodes, and erased them.
 
 | Option | Result |
 | --- | --- |
-| Store the backup before the first commit | Writes would stop whenever PUTs fail just after a switch, and a tool still overwrote it. Not built. |
+| Store the backup before the first commit | Writes would stop whenever PUTs fail just after a switch, and a tool still overwrote it. A [later attempt](open-losses.md) confirmed the outage. |
 | Recover any later generation | An ordinary crash during an overlap leaves one whose members no root lists. Guessing them can block a takeover that the old generation allows. |
 | While the root's generation can be recovered, take a later one only if a batch shows that a root has named it | Chosen. The simulation refuted the first version, which always required that: the old generation is erased at once, with the overlap's batches. Batches carry that mark in their unused `in_flight_count`. The unmarked batches of an overlap commit on the old generation too, or are stored. |
 | Wait for all log nodes | Writes commit in the store when two are down, and no node could then take over. The candidate waits for all but one, for at most 1 s. |

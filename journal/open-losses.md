@@ -1,6 +1,6 @@
 # Losses and wrong answers that stay open
 
-Each of these is a known issue. This entry records why the remaining ideas were rejected. They were examined in the code, and none was built.
+Each of these is a known issue. This entry records why the remaining ideas were rejected. They were examined in the code, and built only where a section says so.
 
 ## A library without `CLIENT SETINFO` leaves its snapshot
 
@@ -41,8 +41,41 @@ of one follower's machine together with the primary's stops all writes and `LATE
 ## A repair undoes a purge
 
 The repair only goes back to such a checkpoint if all later ones are unreadable, and its packs are the only copy of the other rows, so it cannot refuse or delete them. Only a primary writes packs, and none runs during a repair.
-A fix is possible, and was not built: the next primary would read the marks in `purges`, and run the tool's plan itself. That plan loads the whole catalog and every pack's directory, which no node's memory bound covers.
-It would rewrite up to the whole database, unasked, right after the store has lost objects, and a node can neither delete old versions nor confirm other nodes' disks. The operator would still have to run the purge for that proof.
+
+**An attempt.** The next primary read the marks in `purges`, and sent the steps of a purge to its own checkpointer, in 48 lines. The tool's plan loads the whole catalog and the packs' directories, which no node's memory bound covers,
+so the primary merged the marked tables and then rewrote every pack with a dead page. `test_repair_does_not_undo_a_purge` passed. In one run, one deleted row was purged beside 1,000 other tables with 200 MB, of which a tenth was overwritten before each line:
+
+| Run | Rewritten packs | Live MiB |
+| --- | --- | --- |
+| `fstore purge --prefix` | 2 | Under 1 |
+| The first primary after the repair | 98 of 188 | 89 |
+| The second primary | 68 of 129 | 124 |
+| The third primary | 51 of 103 | 137 |
+
+It was not kept. A node cannot clear the mark, since it can neither delete old versions nor confirm other nodes' disks, so every takeover repeats the work. The history also keeps each replaced pack for its window.
+So about half of the database is stored again, unasked, in a store that has just lost objects, and a full store deletes history. The operator would still have to run the purge for its proof.
+What is left to try is a stored record of the primary's progress, which is a new format, with a bounded walk of the directories.
+
+## A late update hides a generation that has no backup
+
+**An attempt.** The primary waited for the backup of the root before its first commit on a [new generation](bug-root-update-hides-generation.md). While the store refused only the PUTs under `history/`, with 503 or 507,
+5 of 5 writes after the switch were indeterminate, against none before. The root already names the generation then, so the primary cannot go back to the old one without a further update.
+The same wait would follow each replacement of a log node. It was not kept: one fault would stop all writes, while the loss needs that fault, an ignored condition, a crash and two unreachable log nodes.
+
+## A session on several connections reads backward
+
+Without `AFTER`, the read on the second connection has the same bytes as that of an unrelated client, and a lagging node may serve that one. So the node would have to treat every read as `LATEST`,
+which costs each a round trip to the primary, and ends all reads without one. Only the client knows which connections belong together, and the project's clients pass the position.
+
+## A duplicate, or a rollback with a slow clock, accepts a foreign token
+
+Both histories begin with the same objects, and neither can reach the other. Only the clock or chance can then give them [different positions](position-gaps.md), so certainty needs a token that names its history.
+Tokens are integers of 53 bits that clients compare, and a million gaps of 2^33 would use them up. A longer token is a change of the interface.
+
+## An import id is issued again after a rollback
+
+The rolled-back store does not show how many ids the discarded history has issued, so [ids are certain to be new](bug-import-ids-reused.md) only if none is ever ahead of the clock. With 31 bits that allows one lease a second,
+so the last of 60 parallel importers would wait for a minute, and wrong clocks would still repeat ids. A check value in the id that `--stage` prints would stop the wrong commit. That changes the tool's interface, and was not built.
 
 ## Rows outlive their deadline while clocks disagree
 
