@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <stop_token>
 
 #include <atomic>
 #include <memory>
@@ -65,15 +66,15 @@ class DatabaseClient {
   }
 
   // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout, or with kCorrupt,
-  // within the corruption timeout, since the damage may be in transit.
+  // within the corruption timeout, since the damage may be in transit. A stop request on `stop_token` ends that.
   template <typename Function>
-  std::invoke_result_t<Function> retry_request(Function attempt) {
+  std::invoke_result_t<Function> retry_request(Function attempt, const std::stop_token& stop_token = {}) {
     for (RetryState state;;) {
       auto result = attempt();
       const bool is_transient = has_error_code(result, ErrorCode::kUnavailable) ||
                                 has_error_code(result, ErrorCode::kStoreFull) ||
                                 has_error_code(result, ErrorCode::kCorrupt);
-      if (!is_transient) return result;
+      if (!is_transient || stop_token.stop_requested()) return result;
       if (Status status = wait_for_retry(state, result.error()); !status) return tl::unexpected(status.error());
     }
   }

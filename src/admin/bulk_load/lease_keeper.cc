@@ -25,6 +25,12 @@ std::string encode_renewal(LeaseKind kind, LeaseId id, PackId max_held_pack) {
   return command;
 }
 
+std::string encode_end(LeaseKind kind, LeaseId id) {
+  std::string command;
+  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.ABORT" : "EXPORT.END", std::to_string(id)});
+  return command;
+}
+
 Result<LeaseStatus> decode_first_reply(const std::vector<PrimaryReply>& replies) {
   return decode_lease_reply(replies.front());
 }
@@ -64,9 +70,7 @@ Result<LeaseStatus> renew_import(DatabaseClient& database, LeaseId import) {
 }
 
 Result<LeaseStatus> end_lease(DatabaseClient& database, LeaseKind kind, LeaseId id) {
-  std::string command;
-  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.ABORT" : "EXPORT.END", std::to_string(id)});
-  return database.call_primary(command, 1).and_then(decode_first_reply);
+  return database.call_primary(encode_end(kind, id), 1).and_then(decode_first_reply);
 }
 
 LeaseKeeper::LeaseKeeper(DatabaseClient& database, LeaseKind kind, LeaseId id, Duration duration)
@@ -81,11 +85,12 @@ Status LeaseKeeper::check_lease() const {
                     kind_ == LeaseKind::kImport ? "import" : "export", id_);
 }
 
-void LeaseKeeper::release_lease() {
+void LeaseKeeper::release_lease(const std::stop_token& stop_token) {
+  if (!thread_.joinable()) return;
   thread_ = {};
-  if (const Result<LeaseStatus> status = end_lease(database_, kind_, id_); !status) {
-    spdlog::warn("lease {} stays until it expires: {}", id_, status.error().message);
-  }
+  const Result<LeaseStatus> status = database_.retry_request(
+      [&] { return database_.call_primary_once(encode_end(kind_, id_), 1).and_then(decode_first_reply); }, stop_token);
+  if (!status) spdlog::warn("lease {} stays until it expires: {}", id_, status.error().message);
 }
 
 void LeaseKeeper::renew_until_stopped(const std::stop_token& stop_token, Duration duration) {

@@ -40,8 +40,9 @@ class LeaseKeeper {
   [[nodiscard]] Status check_lease() const;
   // An export holds no pack that the primary wrote after `pack`.
   void set_max_held_pack(PackId pack) { max_held_pack_ = pack; }
-  // Ends the lease. A failure is only logged, since the lease then expires.
-  void release_lease();
+  // Ends the lease. A failure is only logged, since the lease then expires. After a stop request on `stop_token`, it
+  // repeats no attempt. Further calls have no effect.
+  void release_lease(const std::stop_token& stop_token = {});
 
  private:
   void renew_until_stopped(const std::stop_token& stop_token, Duration duration);

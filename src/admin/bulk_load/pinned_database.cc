@@ -23,7 +23,8 @@ Status check_target_time(const HistoryTarget& target) {
 }
 
 Result<std::unique_ptr<PinnedDatabase>> PinnedDatabase::open(DatabaseClient& database, const HistoryTarget& target,
-                                                             Duration lease_duration) {
+                                                             Duration lease_duration,
+                                                             const std::function<Status()>& check_primary) {
   FSTORE_RETURN_IF_ERROR(check_target_time(target));
   const Result<LeaseGrant> grant = begin_lease(database, LeaseKind::kExport, lease_duration);
   FSTORE_RETURN_IF_ERROR(grant);
@@ -32,12 +33,18 @@ Result<std::unique_ptr<PinnedDatabase>> PinnedDatabase::open(DatabaseClient& dat
     return make_error(ErrorCode::kInvalidArgument, "position {} is after the end of the log, position {}",
                       *target.position, grant->position - 1);
   }
+  if (const Status status = check_primary ? pinned->wait_for_checkpoint(check_primary) : Status(); !status) {
+    std::stop_source single_attempt;
+    single_attempt.request_stop();
+    pinned->release_lease(single_attempt.get_token());
+    return tl::unexpected(status.error());
+  }
   FSTORE_RETURN_IF_ERROR(database.retry_request([&] { return pinned->load_catalog(target); }));
   return pinned;
 }
 
 // The garbage collector knows the lease only from then on.
-Status PinnedDatabase::wait_for_checkpoint() {
+Status PinnedDatabase::wait_for_checkpoint(const std::function<Status()>& check_primary) {
   const TimePoint start_time = BootClock::now();
   for (TimePoint notice_time = start_time + kCheckpointNoticeDelay;;) {
     FSTORE_RETURN_IF_ERROR(lease_.check_lease());
@@ -51,6 +58,7 @@ Status PinnedDatabase::wait_for_checkpoint() {
                         root_.primary_address, grant_.position);
     }
     if (BootClock::now() >= notice_time) {
+      if (check_primary) FSTORE_RETURN_IF_ERROR(check_primary());
       spdlog::info("waiting for the primary at {} to write a checkpoint at position {}", root_.primary_address,
                    grant_.position);
       notice_time += kCheckpointNoticeDelay;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "admin/bulk_load/lease_keeper.h"
 #include "storage/format/catalog.h"
 #include "storage/metadata/history_reader.h"
@@ -15,8 +17,11 @@ Status check_target_time(const HistoryTarget& target);
 // alone, which then includes every write that was acknowledged before open().
 class PinnedDatabase {
  public:
+  // While it waits for the checkpoint that has the lease, it calls `check_primary` every few seconds, if that is set,
+  // and returns its first error.
   static Result<std::unique_ptr<PinnedDatabase>> open(DatabaseClient& database, const HistoryTarget& target,
-                                                      Duration lease_duration);
+                                                      Duration lease_duration,
+                                                      const std::function<Status()>& check_primary = {});
   ~PinnedDatabase() { lease_.release_lease(); }
   PinnedDatabase(const PinnedDatabase&) = delete;
   PinnedDatabase& operator=(const PinnedDatabase&) = delete;
@@ -25,12 +30,14 @@ class PinnedDatabase {
   Catalog& get_catalog() { return catalog_; }
   // Fails if the work should stop. Thread-safe.
   [[nodiscard]] Status check_lease() const { return lease_.check_lease(); }
+  // Does what the destructor would. It blocks for the retry timeout if no primary answers.
+  void release_lease(const std::stop_token& stop_token = {}) { lease_.release_lease(stop_token); }
 
  private:
   PinnedDatabase(DatabaseClient& database, LeaseGrant grant, Duration lease_duration)
       : database_(database), grant_(grant), lease_(database, LeaseKind::kExport, grant.id, lease_duration) {}
 
-  Status wait_for_checkpoint();
+  Status wait_for_checkpoint(const std::function<Status()>& check_primary = {});
   Status load_catalog(const HistoryTarget& target);
 
   DatabaseClient& database_;

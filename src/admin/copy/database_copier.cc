@@ -49,7 +49,10 @@ class DatabaseCopier {
     Result<PackCopySummary> packs = copy_all_packs();
     if (!packs && is_unreadable(packs.error()) && omit_dropped_tables(packs.error())) packs = copy_all_packs();
     FSTORE_RETURN_IF_ERROR(packs);
-    pinned_.reset();
+    // The root must not wait for a primary, which may have ended.
+    const std::jthread lease_release([pinned = std::move(pinned_)] {
+      if (pinned) pinned->release_lease();
+    });
 
     const size_t table_count = catalog_.tables.size();
     root = output_.run_task(destination_.publish_catalog(std::move(catalog_)));

@@ -57,9 +57,11 @@ class StandbyCopier {
   // Only this step holds a lease, which expires if the copier is killed or paused.
   Status resynchronize() {
     std::unique_ptr<PinnedDatabase> pinned;
-    Status lease_status = ping_primary(source_)
-                              .and_then([&] { return PinnedDatabase::open(source_, {}, options_.lease_duration); })
-                              .map([&](std::unique_ptr<PinnedDatabase> database) { pinned = std::move(database); });
+    const auto check_primary = [this] { return ping_primary(source_); };
+    Status lease_status =
+        check_primary()
+            .and_then([&] { return PinnedDatabase::open(source_, {}, options_.lease_duration, check_primary); })
+            .map([&](std::unique_ptr<PinnedDatabase> database) { pinned = std::move(database); });
     if (!lease_status) {
       const Error& error = lease_status.error();
       if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kStoreFull) return lease_status;
@@ -67,7 +69,12 @@ class StandbyCopier {
     }
     if (pinned) pinned->get_catalog() = {};
     ++progress_.resynchronization_count;
-    return output_.run_task(supervise_task(ship_checkpoint(pinned.get()), pinned.get()));
+    Status status = output_.run_task(supervise_task(ship_checkpoint(pinned.get()), pinned.get()));
+    if (pinned) {
+      lease_release_ = std::jthread(
+          [pinned = std::move(pinned)](const std::stop_token& stop_token) { pinned->release_lease(stop_token); });
+    }
+    return status;
   }
 
   Task<Status> ship_checkpoint(const PinnedDatabase* pinned) {
@@ -122,6 +129,7 @@ class StandbyCopier {
   StandbyStore standby_;
   CheckpointShipper checkpoints_;
   bool is_open_ = false;
+  std::jthread lease_release_;  // The log must not wait for a primary, which may have ended.
 };
 
 }  // namespace
