@@ -142,6 +142,31 @@ def test_late_root_update_does_not_hide_the_first_generation(cluster, gate):
     assert count_rows_after_restart(cluster) == ROW_COUNT
 
 
+def test_late_checkpoint_update_does_not_hide_a_concurrent_switch(cluster, gate):
+    primary = cluster.start_primary(store=gate.url)
+    addresses = [cluster.start_log_node().address for _ in range(3)]
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    gate.is_selected = lambda key, size: key == "root"
+    client.write("TABLE.CREATE", "other")
+    gate.wait_until_delayed()
+    result = cluster.run_log_command(nodes=",".join(addresses))
+    assert result.returncode == 0, result.stderr
+
+    def has_backup_of_generation():
+        bodies = [cluster.store.find_object(key) or b"" for key in cluster.store.list_objects("history/")]
+        return any(body.count(addresses[0].encode()) > 1 for body in bodies)  # The settings have the address too.
+
+    wait_until(has_backup_of_generation, "a backup of the root names the generation")
+    wait_until(lambda: count_generations(primary) > 0, "writes commit on the log nodes")
+    gate.is_refused = lambda method, key: method == "PUT" and key.startswith("log/")
+    write_rows(primary)
+    primary.kill()
+    gate.apply_without_condition()
+
+    assert count_rows_after_restart(cluster) == ROW_COUNT
+
+
 def test_deposed_primary_commits_nothing_on_a_new_generation(cluster, gate):
     deposed = cluster.start_primary(store=gate.url, use_proxies=True, checkpoint_interval="1h")
     log_nodes = cluster.enable_log_nodes()

@@ -16,6 +16,18 @@ RootBackupName get_last_name(const Root& root, Term term) {
   return {term, root.version - std::min<uint64_t>(root.version, std::max(root.term, term) - term)};
 }
 
+// Returns the root that the primary would have stored if the update with the checkpoint of `root` had failed its
+// condition, instead of replacing `backup`. A node that has read `root` accepts it.
+Root add_concurrent_checkpoint(const Root& backup, Root root) {
+  root.version = backup.version;
+  root.term = backup.term;
+  root.stored_format = std::max(root.stored_format, backup.stored_format);
+  root.history_window_ms = backup.history_window_ms;
+  root.log_nodes = backup.log_nodes;
+  root.generation = backup.generation;
+  return root;
+}
+
 }  // namespace
 
 // Existing store policies let primaries write below kHistoryKeyPrefix.
@@ -49,6 +61,11 @@ bool is_backup_newer(const Root& backup, const Root& root) {
   // A deposed primary can reach higher checkpoint ids than its successor.
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
+  // The update of a checkpoint can replace a concurrent switch of the generation. That ends the primary, so the earlier
+  // checkpoint is intact, and only the switch names the log nodes that have the last writes.
+  const auto [min_id, max_id] = std::minmax(backup.checkpoint.id, root.checkpoint.id);
+  if (max_id == min_id + 1 && backup.generation.serial != root.generation.serial)
+    return backup.generation.serial > root.generation.serial;
   if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
   return backup.term > root.term || backup.version > root.version ||
          backup.generation.serial > root.generation.serial ||
@@ -89,7 +106,11 @@ Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root) {
     FSTORE_CO_RETURN_IF_ERROR(first_key);
     is_newer = first_key->has_value();
   }
-  if (is_newer) backups.newer_root = std::move(*backup);
+  if (!is_newer) co_return backups;
+  const bool is_concurrent = root.checkpoint.id == backup->checkpoint.id + 1 && !is_standby(root) &&
+                             backup->term == get_checkpoint_term(root) &&
+                             backup->generation.serial > root.generation.serial;
+  backups.newer_root = is_concurrent ? add_concurrent_checkpoint(*backup, std::move(root)) : std::move(*backup);
   co_return backups;
 }
 
