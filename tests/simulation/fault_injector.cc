@@ -125,10 +125,8 @@ void FaultInjector::start_node(size_t index) {
   for (DatabaseCopy& copy : copies_) {
     if (copy.get_node().get_address() == node.get_address()) copy.get_node().crash();
   }
-  // The store's client outlasts the process. Its upper bound of the store's clock stays true if the offset only grows,
-  // and it detects a step that exceeds the duration of any request.
-  clock_offset_ += 100s * random_.draw_integer(0, 10);
-  node.start(clock_offset_);
+  // A reboot moves the monotonic clock in either direction, by any amount.
+  node.start(random_.draw_value({-1, 1}) * random_.draw_duration(1ms, 3500s));
   for (size_t role = 0; role < kExecutorRoleCount; ++role) {
     // The gap between the two phases of adoption is a single yield, so that executor is preempted more often.
     const bool is_adoption = static_cast<ExecutorRole>(role) == ExecutorRole::kAdoption;

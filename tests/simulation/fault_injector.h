@@ -95,7 +95,6 @@ class FaultInjector {
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;
-  Duration clock_offset_ = -3500s;  // Of the last started node.
   Signal merge_stepped_;
   std::deque<DatabaseCopy> copies_;
   TaskGroup tasks_;

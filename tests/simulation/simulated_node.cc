@@ -1,6 +1,7 @@
 #include "simulation/simulated_node.h"
 
 #include <array>
+#include <memory>
 
 #include "simulation/channel_server.h"
 
@@ -56,6 +57,9 @@ void SimulatedNode::start(Duration clock_offset) {
   ++start_count_;
   start_time_ = scheduler_.get_time();
   options_.random_seed = random_();
+  // The store's client outlasts the process, but its dates refer to the monotonic clock of the previous one.
+  std::destroy_at(&store_.get_dates());
+  std::construct_at(&store_.get_dates());
   Process::Executors executors;
   for (VirtualExecutor*& executor : executors) executor = &scheduler_.create_executor(clock_offset);
   process_ = std::make_unique<Process>(*this, executors);

@@ -183,7 +183,12 @@ Task<Status> LogNodeCheck::check_requests_succeed(std::string_view situation, bo
     ConnectionHistory& connection = workload_.open_connection(index);
     connection.send_request({.type = Request::Type::kList, .limit = 1000, .is_latest = true});
     const Status status = co_await connection.wait_for_success(get_current_time());
-    if (!status && allows_full_overlay && has_full_overlay(node, store_.get_root())) continue;
+    const Response* response = connection.exchanges.back().poll_response();
+    const bool is_stale = response != nullptr && response->get_error_code() == "STALE";
+    if (is_stale && allows_full_overlay && has_full_overlay(node, store_.get_root())) {
+      record_rare_branch("follower with a full overlay refused a fresh read in an outage");
+      continue;
+    }
     FSTORE_CO_RETURN_IF_ERROR(add_context(status, situation));
   }
   co_return Status();
