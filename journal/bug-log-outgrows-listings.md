@@ -17,8 +17,7 @@ between the two listings, the reader lists from its slot again. So no "not found
 
 **Cost.** Such a proof takes about 2.5 times as long as a listing, and five times if the writes stop right after the truncated one.
 
-**Tests.** `test_*_while_each_listing_is_truncated` in `tests/faults/test_slow_listings.py`. The follower's timeout there rose from 30 s to 90 s, since a change of the write rate costs
-further listings; the old code fails with both. `FollowerTest.ListingAheadOfTheLogDoesNotConfirmAFalseNotFound` checks the safety.
+**Tests.** `TruncatedListingTest`, which [replaced](check-allowances.md#skips) two tests on real processes. `FollowerTest.ListingAheadOfTheLogDoesNotConfirmAFalseNotFound` checks the safety.
 
 `ListingAheadOfTheLogDoesNotConfirmAFalseNotFound` passes with the fix reverted, since the old code skipped no slots.
 It fails if `is_skipped` is always false.

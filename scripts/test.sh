@@ -178,7 +178,7 @@ done
 finish_concurrent_step
 
 print_step "Skipped tests"
-grep ^SKIPPED build/pytest.log >&2 || echo none >&2
+grep -E '^SKIPPED|^XFAIL .*NOTRUN' build/pytest.log >&2 || echo none >&2
 print_step "Failed tests"
 grep -E '^(FAILED|ERROR|INTERNALERROR)' build/pytest.log >&2 || echo none >&2
 ((${#failed_steps[@]} == 0)) || exit_with_error "failed steps:$(printf '\n  %s' "${failed_steps[@]}")"

@@ -1,20 +1,15 @@
 """The store lists the log slowly, as MinIO does with a long history, or not at all."""
 
-import contextlib
-import threading
 import time
 
 import pytest
 
 from harness.ports import format_address
-from harness.transfer import run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
 LOG_LISTINGS = {"methods": ["LIST"], "key_contains": "/log/"}
-LISTING_DELAY_S = 8
-MAX_LISTED_KEY_COUNT = 1000
 
 
 def delay_log_listings(cluster, delay_ms):
@@ -62,48 +57,6 @@ def test_follower_claims_no_term_while_listings_fail(cluster):
     assert follower.has_info(term=1)
     cluster.page_store.set_faults()
     follower.wait_until_primary()
-
-
-@contextlib.contextmanager
-def write_continuously(client):
-    """Writes one segment after another. Skips a passing test if the write rate is too low to truncate a listing."""
-    is_stopped = threading.Event()
-    write_times = []
-
-    def write_rows():
-        while not is_stopped.is_set():
-            client.write("ROW.PUT", "t", "key", "value")
-            write_times.append(time.monotonic())
-
-    writer = threading.Thread(target=write_rows)
-    writer.start()
-    try:
-        yield
-        assert writer.is_alive()
-    finally:
-        is_stopped.set()
-        writer.join()
-    durations = [end - start for start, end in zip(write_times, write_times[MAX_LISTED_KEY_COUNT:], strict=False)]
-    if all(duration >= LISTING_DELAY_S for duration in durations):
-        pytest.skip(f"fewer than {MAX_LISTED_KEY_COUNT} segments in {LISTING_DELAY_S} s truncate no listing")
-
-
-def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster):
-    client = cluster.start_primary(advertise=format_address(cluster.reserve_ports())).connect()
-    client.write("TABLE.CREATE", "t")
-    with write_continuously(client):
-        delay_log_listings(cluster, LISTING_DELAY_S * 1000)
-        follower = cluster.spawn_node("follower")
-        wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=90)
-
-
-@pytest.mark.log_nodes
-def test_history_finds_the_end_of_the_log_while_each_listing_is_truncated(cluster):
-    client = cluster.start_primary(create_history="1h").connect()
-    client.write("TABLE.CREATE", "t")
-    with write_continuously(client):
-        delay_log_listings(cluster, LISTING_DELAY_S * 1000)
-        run_successfully(cluster, "history")
 
 
 def test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing(cluster):

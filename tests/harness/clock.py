@@ -33,6 +33,20 @@ time_t time(time_t* output) {
 """
 
 
+def format_stopping_clock_source(end_time_s: int) -> str:
+    """Returns an `extra_source` with which the wall clock stops at the Unix time `end_time_s`."""
+    return f"""
+#include <time.h>
+#include <unistd.h>
+static long read_stopping_clock(long number, clockid_t clock, struct timespec* result) {{
+  const long status = syscall(number, clock, result);
+  if (clock == CLOCK_REALTIME && result->tv_sec >= {end_time_s}) *result = (struct timespec){{{end_time_s}, 0}};
+  return status;
+}}
+#define syscall read_stopping_clock
+"""
+
+
 def preload_clock_library(cluster: Cluster, tmp_path: Path, extra_source: str = "") -> Callable[[int], None]:
     """Returns a function that sets the offset of the nodes' wall clock, in seconds."""
     require_program("cc")

@@ -9,6 +9,7 @@ from datetime import datetime, timedelta
 import pytest
 
 from harness.client import ErrorReply
+from harness.clock import format_stopping_clock_source, preload_clock_library
 from harness.releases import start_released_primary
 from harness.request_gate import start_request_gate
 from harness.store import PREFIX, format_store_url
@@ -262,7 +263,7 @@ def test_shorter_window_does_not_depose_a_candidate_that_has_just_claimed_its_te
 
 @pytest.mark.page_store
 @pytest.mark.heavy
-def test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs(cluster, tmp_path):
+def test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs(cluster, tmp_path, monkeypatch):
     window_s = 10
 
     def list_kept_positions():
@@ -282,19 +283,22 @@ def test_keep_on_a_full_store_spares_what_a_concurrent_thinning_needs(cluster, t
     position = primary.connect().write("ROW.PUT", "t", "k", "recent")
     # Thinning waits until the primary can verify that segment.
     cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": first_key})
-    start_time = time.monotonic()
+    start_time_s = int(time.time())
     keep_checkpoint("b:")
     gate.hold_from("PUT", "/root")
     cluster.page_store.set_faults()
     gate.wait_until_holding()
 
     cluster.page_store.set_faults(FULL_STORE)
-    keep = start_command(cluster, "history", keep=f"{window_s}s")
+    # However slow the run is, the position does not leave the window by the tool's wall clock.
+    preload_clock_library(cluster, tmp_path, format_stopping_clock_source(start_time_s + window_s - 1))
+    with monkeypatch.context() as patch:
+        for name, value in cluster.node_environment.items():
+            patch.setenv(name, value)
+        keep = start_command(cluster, "history", keep=f"{window_s}s")
     with suppress(AssertionError):
         wait_until(lambda: not cluster.store.find_object(first_key), "the first log is deleted", window_s / 2)
     keep.kill()
     cluster.page_store.set_faults()
     gate.release_requests()
-    if time.monotonic() - start_time > window_s:
-        pytest.skip("the position has left the window")
     assert '"recent"' in run_successfully(cluster, "export", position=position, retry_timeout="2s")

@@ -103,16 +103,23 @@ def test_an_expired_extra_certificate_blocks_a_renewal_only_while_the_previous_c
 
 
 def test_a_partial_users_file_that_follows_a_complete_one_is_not_loaded(secure):
-    client = secure.connect(secure.start_primary().port, "shop2")
+    primary = secure.start_primary()
+    client = secure.connect(primary.port, "shop2")
     *other_lines, last_line = secure.user_lines.values()
-    for _ in range(40):
+    remaining_count = 40
+    while remaining_count > 0:
+        assert client.call("PING") == "PONG"
         secure.users_path.unlink()
         start_time = time.monotonic()
         with secure.users_path.open("w", buffering=1) as file:
             file.write("".join(other_lines))
             time.sleep(0.03)
             file.write(last_line)
-        if time.monotonic() - start_time >= 0.25:
-            pytest.skip("the writer was paused for a whole poll interval, so its partial file looked complete")
+        if time.monotonic() - start_time < 0.25:
+            remaining_count -= 1
+        else:  # The writer was paused for a whole poll interval, so its partial file may have looked complete.
+            primary.restart()
+            secure.wait_for_info(primary, state="serving", role="primary")
+            client = secure.connect(primary.port, "shop2")
         time.sleep(0.06)
     assert client.call("PING") == "PONG"

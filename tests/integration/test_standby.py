@@ -352,9 +352,11 @@ def test_token_of_a_term_that_the_standby_lacks_is_diverged_before_the_first_wri
     assert read_row(client, "key", copied_token) == b"old"
 
 
-@pytest.mark.parametrize("is_copier_restarted", [False, True])
-def test_standby_keeps_the_log_that_a_rollback_of_the_source_has_removed(cluster, standby, is_copier_restarted):
-    cluster.uses_log_nodes = False  # They would restore the removed writes.
+@pytest.mark.parametrize(("is_copier_restarted", "uses_log_nodes"), [(False, False), (True, False), (False, True)])
+def test_standby_keeps_the_log_that_a_rollback_of_the_source_has_removed(
+    cluster, standby, is_copier_restarted, uses_log_nodes
+):
+    cluster.uses_log_nodes = uses_log_nodes
     primary = cluster.start_primary(checkpoint_interval="1h")
     writer = primary.connect()
     copier = Copier(cluster, standby)
@@ -366,6 +368,11 @@ def test_standby_keeps_the_log_that_a_rollback_of_the_source_has_removed(cluster
     primary.kill()
     (copier.process.kill if is_copier_restarted else copier.process.pause)()
     replace_objects(cluster, objects)
+    if uses_log_nodes:
+        for node in cluster.log_nodes:  # They would restore the removed writes.
+            node.kill()
+        # It has nothing to do if the primary was committing in the store.
+        cluster.run_log_command(recover=True, accept_data_loss=True)
     successor = cluster.start_primary(**SHORT_RETENTION)
     successor.wait_for_checkpoint(successor.connect().write("ROW.PUT", "t", "other", "value"))
     if is_copier_restarted:

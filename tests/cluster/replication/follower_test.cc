@@ -1,5 +1,6 @@
 #include "cluster/node/cluster_fixture.h"
 #include "cluster/store_log/tail_recovery.h"
+#include "storage/metadata/history_reader.h"
 
 namespace fstore::simulation {
 namespace {
@@ -291,6 +292,54 @@ TEST_F(FollowerTest, ListingAheadOfTheLogDoesNotConfirmAFalseNotFound) {
   remove_faults(1);
   ASSERT_TRUE(run_until([&] { return get_node(1).is_serving(); }));
   EXPECT_EQ(read_row(1, "k"), R"("1300")");
+}
+
+// The primary writes over 1,000 segments during each of node 1's listings of the log.
+class TruncatedListingTest : public FollowerTest {
+ protected:
+  static constexpr Duration kListingDelay = 8s;
+  static constexpr Duration kTimeout = 60s;
+
+  void SetUp() override {
+    options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+    options_.node.new_database_history_window = 1h;
+    start_cluster();
+    get_node(1).crash();
+    get_cluster().isolate_node(1);
+    get_store(1).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+      if (request.operation == kList && request.key.starts_with("log/")) behavior.request_latency = kListingDelay;
+    });
+    get_cluster().get_executor().post([this] { tasks_.spawn(write_continuously()); });
+    const size_t initial_count = list_keys(kFirstTermLog).size();
+    run_for(1s);
+    ASSERT_GT((list_keys(kFirstTermLog).size() - initial_count) * (kListingDelay / 1s), 1100);
+  }
+
+  Task<> write_continuously() {
+    const std::shared_ptr<ClientConnection> connection = get_node(0).connect_client();
+    for (;; co_await sleep_for(2ms)) {
+      Future<Response> reply = connection->send_command({"ROW.PUT", "t", "key", "value"});
+      co_await reply;
+    }
+  }
+
+  TaskGroup tasks_;
+};
+
+TEST_F(TruncatedListingTest, FollowerStartsFromTheStore) {
+  get_node(1).restart();
+  EXPECT_TRUE(run_until([&] { return get_node(1).is_serving(); }, kTimeout));
+}
+
+TEST_F(TruncatedListingTest, ReplayFindsTheEndOfTheLog) {
+  const Root root = read_stored_root();
+  const Position committed_position = get_snapshot(0)->point.position;
+  std::optional<Future<Result<Position>>> replay;
+  get_cluster().get_executor().post([&] {
+    replay = tasks_.spawn(replay_log(get_store(1), root, root.checkpoint.point, {}, [](const Segment&) { return Status(); }));
+  });
+  ASSERT_TRUE(run_until([&] { return replay && replay->is_ready(); }, kTimeout));
+  EXPECT_GE(replay->take_value().value_or(0), committed_position);
 }
 
 // A subscriber that keeps probing and reads nothing.
