@@ -198,6 +198,7 @@ The files named `bug-*.md` are not listed here. Each records one bug, and is nam
 - [Review of the write path and the memory cache](write-and-cache-review.md)
 - [Review of changed checks, the read path and the history](test-review.md)
 - [Review of the tests that changed after 0.4.0](test-review-0.5.0.md)
+- [Allowances of the checks, skips and expected failures](check-allowances.md)
 - [A fault test that injected no fault](cache-directory-test.md)
 - [The time of a full test run](test-time.md)
 - [The final promise audit of 0.5.0](promise-audit-0.5.0.md)

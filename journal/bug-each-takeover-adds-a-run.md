@@ -11,6 +11,6 @@ Delaying all writes would lengthen every takeover by the read of the catalog, an
 
 **Cost.** Small writes to such a table also wait for the catalog. While takeovers keep every merge from ending, its large writes fail: 30 of 1,276 in that load, of which a router reported 29 as `INDETERMINATE`, since they had waited on several primaries.
 
-**Limit.** The [reserve for small writes](bug-merges-of-one-tenant-stop-another.md) still lets the runs grow, by up to 512 KiB a second, for as long as no merge ends.
+**Limit.** The [reserve for small writes](bug-merges-of-one-tenant-stop-another.md) still lets the runs grow, by up to 512 KiB a second, for as long as no merge ends (`BacklogTest.KnownIssueSmallWritesAddRunsBeyondTheLimit`).
 
 **Test.** `BacklogTest.FirstWritesOfRepeatedTakeoversLeaveTheRunCountBounded`.

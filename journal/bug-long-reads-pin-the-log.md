@@ -16,6 +16,6 @@ client memory. Larger copies were rejected, since many scans share one pin but n
 **Cost.** The same load peaks at 778 MiB (one run). A point read from memory is unchanged; a pending one tests its pin after each wait. Long scans of a table with over 2 MiB of
 recent rows can be refused while the budget is exceeded, and pending reads can expire clients' snapshots sooner, but never those of the newest checkpoint that has any.
 
-About two thirds of these 30 counts of one tenant time out while they wait for client memory: 23 before the fix and 20 after it, in one run each.
+About two thirds of these 30 counts of one tenant time out while they wait for client memory: 23 before the fix and 20 after it, in one run each (`tests/known_issues/test_concurrent_long_counts_time_out.py`).
 
 **Tests.** `SessionLongRead`, `SessionLongScan`, and with `--long` `test_long_count_memory.py`.

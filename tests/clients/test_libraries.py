@@ -154,6 +154,7 @@ def start_nodes(cluster, **primary_options):
 
 
 def parametrize_settings(library_defect):
+    # Not strict: the system's packages decide the library's version, and a timeout can hide most of these defects.
     defaults = pytest.param("defaults", marks=pytest.mark.xfail(reason=library_defect, strict=False))
     return pytest.mark.parametrize("settings", ["documented", defaults], indirect=True)
 
@@ -281,6 +282,7 @@ def test_library_continues_after_the_first_sentinel_has_lost_power(cluster, driv
             driver.wait_for_success(INCREMENT)
 
 
+# Not strict: the system's packages decide the library's version.
 @pytest.mark.xfail(reason="the library has no timeout for a sentinel", strict=False)
 @pytest.mark.parametrize("settings", ["defaults"], indirect=True)
 @pytest.mark.parametrize("driver_command", ["ioredis", "node_redis"], indirect=True)

@@ -323,6 +323,7 @@ def test_read_does_not_reconnect_inside_its_reply(cluster, reply_start):
         assert output.result(20) == ["failed"]
 
 
+# Not strict: the system's packages decide the library's version.
 @pytest.mark.xfail(reason="phpredis 5.3.7 ignores its read timeout inside a value", raises=TimeoutError)
 def test_read_times_out_inside_a_value(cluster):
     assert read_interrupted_reply(cluster, b"$4000\r\n" + bytes(3000), lambda each: each.recv(1)) == ["failed"]

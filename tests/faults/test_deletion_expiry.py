@@ -75,6 +75,7 @@ def test_late_deletion_has_no_effect_after_a_rollback(cluster, tmp_path, node_of
     assert_late_deletion_has_no_effect(cluster, *start_primary_behind_gate(cluster, date_offset_s=date_offset_s))
 
 
+# Not strict: the DELETE expires if the rollback is slow.
 @pytest.mark.xfail(raises=AssertionError, reason="the DELETE has not expired yet", strict=False)
 def test_late_deletion_has_no_effect_after_an_immediate_rollback(cluster):
     assert_late_deletion_has_no_effect(cluster, *start_primary_behind_gate(cluster), delay_s=0)

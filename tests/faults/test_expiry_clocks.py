@@ -4,11 +4,10 @@ import time
 
 import pytest
 
-from harness.client import get_error_code
 from harness.clock import preload_clock_library
 from harness.request_gate import SkewedDateHandler, start_request_gate
 from harness.store import format_store_url
-from harness.waiting import wait_until
+from harness.waiting import poll_until, wait_until
 
 pytestmark = pytest.mark.page_store
 
@@ -87,8 +86,8 @@ def test_row_expires_on_time_although_the_wall_clock_is_ahead(cluster, tmp_path)
     client = cluster.start_primary().connect()
     assert client.call("SET", "token", "anna", "PX", 100) == "OK"
     time.sleep(2)
-    reply = client.call("GET", "token")
-    assert reply is None or get_error_code(reply) == "STALE"
+    # A single refusal could also come from a slow store.
+    assert not poll_until(lambda: client.call("GET", "token") == b"anna", 5)
 
 
 # Puts the wall clock 80 ms ahead.
@@ -107,6 +106,7 @@ static long read_shifted_clock(long number, clockid_t clock, struct timespec* re
 """
 
 
+# Not strict: a reply that is 80 ms late hides the early expiry.
 @pytest.mark.xfail(reason="the store's Date cannot show so small an error of the wall clock", strict=False)
 def test_wall_clock_that_is_slightly_ahead_expires_no_row_early(cluster, tmp_path):
     preload_clock_library(cluster, tmp_path, SMALL_OFFSET_SOURCE)

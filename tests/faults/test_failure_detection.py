@@ -54,6 +54,7 @@ def test_follower_whose_connections_are_reset_does_not_take_over(cluster):
     assert_term_lasts(cluster, 5)
 
 
+# Not strict: a slow follower takes over only after the observed period.
 @pytest.mark.xfail(reason="without a third node, a refused connection cannot be told from an exit in time")
 def test_only_follower_whose_connections_are_reset_does_not_depose_a_busy_primary(cluster):
     primary = cluster.start_primary(use_proxies=True)

@@ -263,12 +263,12 @@ def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate, m
     assert_primary_refuses_to_start(cluster)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="without a backup, only unreachable log nodes know the generation")
+@pytest.mark.xfail(raises=AssertionError, reason="without a backup, only unreachable log nodes know the generation", strict=True)
 def test_hidden_generation_without_a_backup_survives_an_outage_of_the_log_nodes(cluster, gate):
     primary = cluster.start_primary(store=gate.url)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     outdated_root = cluster.store.get_object("root")
-    gate.is_refused = lambda method, key: method == "PUT" and key.startswith(("log/", "history/"))
+    gate.is_refused = lambda method, key: method == "PUT" and key.startswith(("log/", "history/", "checkpoints/"))
     log_nodes = cluster.enable_log_nodes()
     write_rows(primary)
     for process in (primary, *log_nodes):
@@ -280,6 +280,7 @@ def test_hidden_generation_without_a_backup_survives_an_outage_of_the_log_nodes(
     assert count_rows_after_restart(cluster) == ROW_COUNT
 
 
+# Not strict: the write can time out before it is acknowledged.
 @pytest.mark.xfail(raises=AssertionError, reason="two ignored conditions remove both fences of a deposed primary")
 def test_write_survives_ignored_conditions_of_both_the_root_and_the_seal(cluster, gate):
     deposed = cluster.start_primary(checkpoint_interval="1h")

@@ -275,7 +275,7 @@ def test_starting_node_waits_for_a_paused_follower_that_has_the_lost_segments(cl
         wait_until(lambda: "has applied it" in node.read_log(), "the follower reports the lost segment")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a takeover does not wait for a paused follower without a limit")
+@pytest.mark.xfail(raises=AssertionError, reason="a takeover does not wait for a paused follower without a limit", strict=True)
 def test_lost_segments_survive_a_long_pause_of_the_follower_that_has_them(cluster):
     cluster.uses_log_nodes = False
     primary = cluster.start_primary(**NO_CHECKPOINTS)
@@ -645,6 +645,7 @@ def test_successor_needs_no_lost_last_segment_of_a_replaced_generation(cluster, 
     assert successor.connect().read_latest("ROW.GET", "orders", "1") == b"paid"
 
 
+# Not strict: a follower that has already read the segment from the store does not need it again.
 @pytest.mark.xfail(reason="a follower reads the slot of its last batch from the store")
 def test_successor_needs_no_damaged_last_segment_of_the_log_nodes(cluster):
     primary, successor, key = start_idle_cluster_on_log_nodes(cluster)

@@ -172,6 +172,7 @@ def test_loss_is_not_accepted_while_the_primary_is_paused(cluster):
     assert (result.returncode, "may acknowledge further writes" in result.stderr) == (1, True), result
 
 
+# Not strict: the write is refused if the log nodes answer slowly.
 @pytest.mark.xfail(reason="a primary that reaches two log nodes cannot tell a partition from an outage of the store")
 def test_partitioned_primary_acknowledges_no_write_after_an_accepted_loss(cluster):
     cluster.uses_log_nodes = False
@@ -276,6 +277,7 @@ def test_repair_changes_nothing_without_the_right_to_seal(cluster):
         repair_database(cluster, **secure.get_client_options("shop2"))
 
 
+# Not strict: a primary whose log nodes are slow moves its commits to the store.
 @pytest.mark.xfail(reason="two restarted log nodes cannot prove that neither has an old image of its disk")
 def test_primary_starts_with_two_log_nodes_after_a_power_loss(cluster):
     primary = start_database(cluster)

@@ -56,6 +56,7 @@ def test_outdated_root_is_refused_until_the_loss_is_accepted(
     else:
         damage_object(cluster, key)
     if (manifest_state, later_manifest_count, has_backups) == ("deleted", 1, False):
+        # Not strict: a further checkpoint before the kill leaves a manifest as evidence.
         request.applymarker(
             pytest.mark.xfail(raises=AssertionError, reason="the store has lost all evidence of the root")
         )

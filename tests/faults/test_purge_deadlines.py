@@ -172,6 +172,7 @@ def test_wrong_node_clock_does_not_advance_the_deadline(cluster, tmp_path, injec
     assert not is_row_erased(cluster)
 
 
+# Not strict: a slow primary erases the row only after the observed period.
 UNMEASURED_DOWNTIME = pytest.mark.xfail(reason="after a reboot, a step of both clocks looks like downtime")
 
 

@@ -7,13 +7,15 @@ from harness.transfer import SHORT_RETENTION, read_objects, run_successfully
 pytestmark = [pytest.mark.page_store, pytest.mark.released]
 
 MARKER = b"purged-customer-4711"
+UNKNOWN_COPIES = pytest.mark.xfail(reason="the fstore purge of 0.5.0 does not know copies of segments", strict=True)
 
 
 def list_keys_with_marker(cluster):
     return [key for key, body in read_objects(cluster).items() if MARKER in body]
 
 
-def test_purge_under_a_released_primary_erases_segment_copies(cluster, released_binary):
+@pytest.mark.parametrize("is_tool_released", [False, pytest.param(True, marks=UNKNOWN_COPIES)])
+def test_purge_under_a_released_primary_erases_segment_copies(cluster, released_binary, is_tool_released):
     cluster.uses_log_nodes = False
     node = cluster.start_primary(checkpoint_interval="1h")
     client = node.connect()
@@ -33,7 +35,8 @@ def test_purge_under_a_released_primary_erases_segment_copies(cluster, released_
 
     current_binary, cluster.binary = cluster.binary, released_binary
     cluster.start_primary(**SHORT_RETENTION).connect().write("TABLE.DROP", "t")
-    cluster.binary = current_binary
+    if not is_tool_released:
+        cluster.binary = current_binary
     assert "the store no longer holds the purged rows" in run_successfully(cluster, "purge", timeout="15s")
     assert list_keys_with_marker(cluster) == []
     run_successfully(cluster, "inspect", verify=True)

@@ -200,6 +200,7 @@ def test_diagnosis_does_not_seal_the_log_nodes(cluster):
     assert all("status=open" in node.get_info()["generation0"] for node in cluster.log_nodes)
 
 
+# Not strict: the peak depends on how soon the primary writes a checkpoint.
 @pytest.mark.heavy
 @pytest.mark.xfail(reason="a node replays the whole log after the kept checkpoint into memory before it writes one")
 def test_primary_stays_within_its_memory_bound_after_a_repair_from_the_history(cluster):

@@ -176,6 +176,7 @@ def test_promoted_standby_does_not_issue_the_import_ids_of_its_source(cluster, s
     assert int(run_successfully(standby, "import", path, stage=True)) > max(lost_ids)
 
 
+# Not strict: in a slow run, the clock passes the ids.
 @pytest.mark.parametrize(
     "earlier_import_count", [0, pytest.param(60, marks=pytest.mark.xfail(reason="the ids are ahead of the clock"))]
 )

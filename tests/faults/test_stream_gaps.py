@@ -91,6 +91,7 @@ def test_tls_is_enabled_one_process_at_a_time_if_the_log_nodes_come_first(cluste
     client.write("ROW.PUT", "orders", "with TLS", "open")
 
 
+# Not strict: a primary whose log nodes are slow moves its commits to the store.
 @pytest.mark.xfail(reason="with --tls-cert, a follower reaches neither a primary nor log nodes without TLS")
 def test_first_follower_with_tls_serves_the_stored_log(cluster):
     cluster.uses_log_nodes = True

@@ -63,6 +63,7 @@ def test_confirmed_window_outlasts_a_pending_update_of_the_primary(cluster, held
         assert "the stored window changed to 1h" in tool.read_log()
 
 
+# Not strict: the held update can be one without a new checkpoint.
 @pytest.mark.xfail(raises=AssertionError, reason="the backup of the tool's root has the older checkpoint")
 def test_confirmed_window_outlasts_a_pending_update_of_a_crashed_primary(cluster):
     primary, gate = start_primary_with_pending_update(cluster, ("PUT",))

@@ -124,6 +124,7 @@ def test_connections_of_a_deleted_user_are_evicted_at_max_clients(secure, target
     assert valid_client.call("ECHO", "open") == b"open"
 
 
+# Not strict: the queue of passwords can have a free slot when the login arrives.
 @pytest.mark.parametrize(
     ("flood_host", "name_count"),
     [

@@ -46,6 +46,7 @@ def receive_until_pong(client, refused):
     return replies
 
 
+# Not strict: the size of the bursts depends on the machine's load.
 @pytest.mark.parametrize(
     "keeps_schedule",
     [False, pytest.param(True, marks=pytest.mark.xfail(reason=BURST_FAILURE_REASON, strict=False))],
@@ -84,6 +85,7 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower, keeps_sch
     assert all(client.read(*COSTLY_SCAN).result == EXPECTED_ROWS for client in clients)
 
 
+# Not strict: the node refuses if it happens to receive a burst in small parts.
 @pytest.mark.xfail(reason=BURST_FAILURE_REASON, strict=False)
 def test_open_loop_client_with_large_bursts_is_refused(follower):
     client = follower.connect()
@@ -145,6 +147,7 @@ def test_pipeline_in_one_piece_is_not_refused_on_a_slow_link(follower):
     assert not is_refused
 
 
+# Not strict: how fast the window fills depends on the machine's load.
 @pytest.mark.heavy
 @pytest.mark.xfail(reason="a window that fills slowly looks like a growing backlog", strict=False)
 def test_bounded_window_that_fills_slowly_is_not_refused(cluster):

@@ -109,6 +109,7 @@ def test_lost_snapshot_gets_expired_if_no_node_can_check_the_login(cluster):
         client.expect_error("EXPIRED", "TABLE.LIST")
 
 
+# Not strict: a fast machine has hashed all passwords in time.
 @pytest.mark.heavy
 @pytest.mark.parametrize(
     "is_successor_new",

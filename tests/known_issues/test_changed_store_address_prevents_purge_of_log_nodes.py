@@ -5,6 +5,7 @@ import pytest
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command
 
+# Not strict: a primary whose log nodes are slow moves its commits to the store.
 pytestmark = pytest.mark.known_issue("a moved database cannot be told from a duplicate, which must not erase the log")
 
 SECRET = b"secret-of-a-customer"

@@ -12,6 +12,7 @@ from harness.process import run_program
 from harness.requirements import require_program
 from harness.router import start_router
 
+# Not strict: a read that is delayed until the outage ends is not refused.
 pytestmark = pytest.mark.known_issue("Django's sessions take any error for a missing session")
 
 PROGRAM = """

@@ -8,6 +8,7 @@ from harness.cluster import Cluster
 from harness.transfer import read_objects, replace_objects
 from harness.waiting import wait_until
 
+# Not strict: a slow duplicate is killed before it deletes the generation.
 pytestmark = [pytest.mark.known_issue("a generation identifies its store only by the URL"), pytest.mark.page_store]
 
 VALUE = b"only on the log nodes"

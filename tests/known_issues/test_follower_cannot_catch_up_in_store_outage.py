@@ -6,6 +6,7 @@ import pytest
 
 from harness.client import get_error_code
 
+# Not strict: the sockets' buffers decide how much of the log reaches the paused follower.
 pytestmark = pytest.mark.known_issue("the primary keeps only 32 MiB of log for its followers")
 
 

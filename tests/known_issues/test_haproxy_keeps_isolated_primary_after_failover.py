@@ -13,6 +13,7 @@ from harness.ports import format_address
 from harness.process import Process
 from harness.requirements import require_program
 
+# Not strict: it measures a delay.
 pytestmark = pytest.mark.known_issue("an isolated primary stays ready until its proof is 7.5 s old")
 
 

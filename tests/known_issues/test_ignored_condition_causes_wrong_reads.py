@@ -2,9 +2,11 @@
 
 import pytest
 
+from harness.client import get_error_code
 from harness.store import BUCKET, PREFIX
 from harness.waiting import poll_until, wait_until
 
+# Not strict: a slow node refuses the read, or shows the write only after the observed period.
 pytestmark = [pytest.mark.known_issue("reads rely on a single fence in the store"), pytest.mark.page_store]
 
 NO_CHECKPOINTS = {"checkpoint_interval": "1h"}
@@ -46,3 +48,24 @@ def test_follower_shows_no_write_of_a_deposed_primary(cluster, has_trigger):
     assert not was_visible or client.read_latest("ROW.GET", "orders", "1"), (
         "the follower showed a write that has vanished"
     )
+
+
+def test_deposed_primary_serves_no_stale_read(cluster, has_trigger):
+    """Its late update replaces the successor's root while it cannot read the log. The control has no such update."""
+    cluster.uses_log_nodes = False
+    deposed = cluster.start_primary(use_proxies=True, **NO_CHECKPOINTS)
+    reader = deposed.connect()
+    reader.write("TABLE.CREATE", "orders")
+    deposed.pause()
+    deposed.peer_proxy.block()
+    outdated_root = cluster.store.get_object("root")
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write("ROW.PUT", "orders", "1", "paid")
+    successor.kill()
+    if has_trigger:
+        cluster.store.put_object("root", outdated_root)
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET", "LIST"], "key_contains": "/log/"})
+    deposed.resume()
+    reply = reader.call("ROW.GET", "orders", "1", "LATEST", "WAIT", 15000)
+    deposed.kill()
+    assert get_error_code(reply) or reply[2] == b"paid", reply

@@ -4,6 +4,7 @@ import pytest
 
 from harness.waiting import poll_until
 
+# Not strict: slow nodes exit only after the observed period.
 pytestmark = pytest.mark.known_issue("a late root update looks like the beginning of a rollback of the whole prefix")
 
 

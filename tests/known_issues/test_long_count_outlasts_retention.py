@@ -7,6 +7,7 @@ import pytest
 from harness.transfer import SHORT_RETENTION
 from harness.waiting import poll_until, wait_until
 
+# Not strict: the count can end before a slow primary has deleted its packs.
 pytestmark = [pytest.mark.known_issue("a follower's read holds no lease on its packs"), pytest.mark.page_store]
 
 ROW_COUNT = 4000

@@ -4,6 +4,7 @@ import pytest
 
 from harness.waiting import wait_until
 
+# Not strict: a primary whose log nodes are slow replaces them, and its successor then refuses to take over.
 pytestmark = pytest.mark.known_issue("a log node cannot detect that its disk has returned to an earlier state")
 
 

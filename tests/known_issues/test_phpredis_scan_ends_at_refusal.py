@@ -4,6 +4,7 @@ import pytest
 
 from harness.php import run_with_session
 
+# Not strict: a slow client stays within its tenant's limit.
 pytestmark = pytest.mark.known_issue("phpredis 5 returns false both for an error and at the end of an iteration")
 
 KEY_COUNT = 200

@@ -8,8 +8,6 @@ from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, read_objects, replace_objects, run_command
 from harness.waiting import wait_until
 
-pytestmark = pytest.mark.known_issue("a purge misses standbys and disks of which the store has no record")
-
 SECRET = b"secret-of-a-customer"
 
 
@@ -22,6 +20,7 @@ def start_database(cluster):
     return primary
 
 
+@pytest.mark.known_issue("the store has no record of its standbys", is_strict=True)
 def test_purge_does_not_succeed_while_a_standby_has_the_row(cluster, standby, has_trigger):
     """The copier is stopped. In the control, --standby names its store."""
     client = start_database(cluster).connect()
@@ -31,9 +30,12 @@ def test_purge_does_not_succeed_while_a_standby_has_the_row(cluster, standby, ha
     client.write("TABLE.DROP", "users")
     options = {} if has_trigger else {"standby": format_store_url(standby.store_port), "timeout": "5s"}
     result = run_command(cluster, "purge", **options)
-    assert result.returncode != 0 or not MarkerSearch(SECRET).search_store(standby.store), result.stdout
+    is_reported = result.returncode != 0 and "on the standby" in result.stdout
+    assert is_reported or not MarkerSearch(SECRET).search_store(standby.store), result.stdout + result.stderr
 
 
+# Not strict: a late PUT of the list of nodes can outlast the rollback.
+@pytest.mark.known_issue("after a rollback, the store has no record of the disk")
 def test_purge_does_not_succeed_while_a_disk_from_before_a_rollback_has_the_row(cluster, tmp_path, has_trigger):
     """The store is rolled back to a state that precedes the first start of the node with the disk."""
     primary, search = start_database(cluster), MarkerSearch(SECRET)

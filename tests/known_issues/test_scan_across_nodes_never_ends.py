@@ -2,7 +2,7 @@
 
 import pytest
 
-pytestmark = pytest.mark.known_issue("a cursor is a hash of the next key")
+pytestmark = pytest.mark.known_issue("a cursor is a hash of the next key", is_strict=True)
 
 KEYS = [b"key%02d" % index for index in range(10)]
 MAX_CALL_COUNT = 20

@@ -6,6 +6,7 @@ import pytest
 
 from harness.client import get_error_code
 
+# Not strict: if the deletion is slow, the log time has already passed the deadline.
 pytestmark = pytest.mark.known_issue("a snapshot's earliest deadline includes the rows that are not merged yet")
 
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "cluster/node/cluster_fixture.h"
@@ -147,6 +149,21 @@ TEST_F(BacklogTest, FirstWritesOfRepeatedTakeoversLeaveTheRunCountBounded) {
   EXPECT_LE(max_run_count, 42);  // The writes that are in no checkpoint yet can add runs.
   wait_for_merges();
   commit_write(make_scattered_write("t", 600));
+}
+
+// An expected failure: the reserve for small writes ignores the number of runs. No merge ends within a term.
+TEST_F(BacklogTest, KnownIssueSmallWritesAddRunsBeyondTheLimit) {
+  options_.node.primary.write_timeout = 1s;
+  start_with_table();
+  size_t max_run_count = 0;
+  for (size_t round = 1; round <= 300 && max_run_count <= 45; ++round) {
+    ASSERT_EQ(run_command(round % 2, {"PROMOTE"}).get_error_code(), "");
+    run_command(round % 2, make_scattered_write("t", get_descriptor().runs.size() < 38 ? 600 : 20));
+    for (int count = 0; count < 4; ++count) send_command(round % 2, make_scattered_write("t", 20));
+    run_for(1s);
+    max_run_count = std::max(max_run_count, get_descriptor().runs.size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_run_count, 45), "max_run_count");
 }
 
 TEST_F(BacklogTest, MergeOfRunsDoesNotRaiseTheBacklog) {
