@@ -263,7 +263,9 @@ def test_late_backup_marker_does_not_vouch_for_an_outdated_root(cluster, gate, m
     assert_primary_refuses_to_start(cluster)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="without a backup, only unreachable log nodes know the generation", strict=True)
+@pytest.mark.xfail(
+    raises=AssertionError, reason="without a backup, only unreachable log nodes know the generation", strict=True
+)
 def test_hidden_generation_without_a_backup_survives_an_outage_of_the_log_nodes(cluster, gate):
     primary = cluster.start_primary(store=gate.url)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))

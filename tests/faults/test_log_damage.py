@@ -275,7 +275,9 @@ def test_starting_node_waits_for_a_paused_follower_that_has_the_lost_segments(cl
         wait_until(lambda: "has applied it" in node.read_log(), "the follower reports the lost segment")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a takeover does not wait for a paused follower without a limit", strict=True)
+@pytest.mark.xfail(
+    raises=AssertionError, reason="a takeover does not wait for a paused follower without a limit", strict=True
+)
 def test_lost_segments_survive_a_long_pause_of_the_follower_that_has_them(cluster):
     cluster.uses_log_nodes = False
     primary = cluster.start_primary(**NO_CHECKPOINTS)

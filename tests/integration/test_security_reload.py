@@ -4,8 +4,6 @@ import resource
 import shutil
 import time
 
-import pytest
-
 from harness.client import get_error_code
 from harness.security import format_user_line, get_password, wait_for_log
 from harness.waiting import wait_until

@@ -336,7 +336,8 @@ TEST_F(TruncatedListingTest, ReplayFindsTheEndOfTheLog) {
   const Position committed_position = get_snapshot(0)->point.position;
   std::optional<Future<Result<Position>>> replay;
   get_cluster().get_executor().post([&] {
-    replay = tasks_.spawn(replay_log(get_store(1), root, root.checkpoint.point, {}, [](const Segment&) { return Status(); }));
+    replay = tasks_.spawn(
+        replay_log(get_store(1), root, root.checkpoint.point, {}, [](const Segment&) { return Status(); }));
   });
   ASSERT_TRUE(run_until([&] { return replay && replay->is_ready(); }, kTimeout));
   EXPECT_GE(replay->take_value().value_or(0), committed_position);
