@@ -49,6 +49,7 @@ def test_standby_does_not_wait_for_the_checkpoint_with_its_lease(cluster, standb
     primary.kill()
     copier.wait_for_position(position)
     assert read_tables(standby.start_primary().connect()) == TABLES | {b"last": {}}
+    assert copier.process.wait_for_exit() == 0
 
 
 @pytest.mark.parametrize("follows", [False, True])
@@ -66,3 +67,4 @@ def test_copy_gets_its_root_and_the_lease_ends_at_the_next_primary(cluster, stan
     wait_until(lambda: not is_lease_open(successor), "the lease has ended")
     assert process.is_running() if follows else process.wait_for_exit() == 0
     assert read_tables(standby.start_primary().connect()) == TABLES
+    assert process.wait_for_exit() == 0
