@@ -21,14 +21,16 @@ Task<> ChannelServer::serve_channel(std::unique_ptr<Channel> channel) {
   };
   session.emplace(worker_, [&] { send_output(*session); });
   while (const Result<SharedBytes> message = co_await channel->receive_message(Duration::max())) {
+    // LINK may have waited for its turn, so its reply can be later than the call that has received it.
+    if (!link && session->get_state() == SessionState::kLinking) {
+      link.emplace(worker_, session->get_link_request(), [&] { send_output(*link); });
+    }
     if (link) {
       link->receive_bytes(**message);
       continue;
     }
     session->receive_bytes(**message);
     send_output(*session);
-    if (session->get_state() != SessionState::kLinking) continue;
-    link.emplace(worker_, session->get_link_request(), [&] { send_output(*link); });
   }
 }
 
