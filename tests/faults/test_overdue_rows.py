@@ -204,3 +204,23 @@ def test_follower_without_primary_ignores_a_jump_of_the_store_clock(cluster, tmp
         time.sleep(0.5)
         client.read_latest("TABLE.LIST")
         assert client.read("ROW.TTL", "redis:0", "session").result > 1_600_000
+
+
+@pytest.mark.page_store
+def test_former_primary_with_a_slow_clock_returns_no_expired_row(cluster, tmp_path):
+    cluster.uses_log_nodes = False
+    cluster.start_store()
+    preload_clock_library(cluster, tmp_path)(-600)
+    former = cluster.start_primary(failover_timeout="1h")
+    cluster.node_environment = {}
+    successor = cluster.start_follower(promotable=True, use_proxies=True)
+    former.connect().write("TABLE.CREATE", "orders")
+    successor.peer_proxy.block()
+    assert successor.connect().call("PROMOTE") == "OK"
+    former.wait_for_info(role="follower", term=2)
+    overdue_time = write_token(successor.connect())
+    successor.kill()
+    sleep_until(overdue_time + 1.1)  # The store's clock has whole seconds.
+    client = former.connect()
+    assert client.read_latest("ROW.GET", "redis:0", "kept") == b"value"
+    assert_token_is_not_served(client)

@@ -37,6 +37,7 @@ bool PrimaryVerifier::has_reported_successor(Term term) const {
 }
 
 void PrimaryVerifier::begin_term(Term term) {
+  if (term != term_) replica_.engine.get_expiry_clock().discard_reading();
   term_ = term;
   set_identity(kPending);
 }

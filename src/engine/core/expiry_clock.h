@@ -18,6 +18,8 @@ class ExpiryClock {
     offset_ms_ = offset_ms;
     time_to_live_offset_ms_ = offset_ms;
   }
+  // The primary of a later term has another clock.
+  void discard_reading() { primary_offset_ms_ = kNoOffset; }
   // For a proof without a reading: other clocks show from `min_ms` to `max_ms`, and the last reading decides between
   // them. If there was none, rows are overdue by the later clock, and times to live count from the earlier one.
   void record_range(TimePoint time, uint64_t min_ms, uint64_t max_ms) {
