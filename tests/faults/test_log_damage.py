@@ -538,7 +538,7 @@ def test_node_starts_after_the_root_was_rolled_back_to_a_collected_checkpoint(cl
 
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster, has_backup):
-    primary = cluster.start_primary()
+    primary = cluster.start_primary(**NO_CHECKPOINTS)  # Without a backup, a later manifest would block the start.
     write_rows(primary, 0)
     old_root = cluster.store.get_object("root")
     for term in (2, 3):

@@ -43,7 +43,9 @@ def kill_primary_after_manifest(cluster, has_page_list=True, **options):
     primary = cluster.start_primary(create_history="0s", **options)
     client = primary.connect()
     tables = generate_tables("t", [3])
-    primary.wait_for_checkpoint(write_tables(client, tables))
+    # In one transaction, so that no checkpoint has the table without a pack.
+    puts = [["ROW.PUT", "t0", *row] for row in tables[b"t0"].items()]
+    primary.wait_for_checkpoint(client.call_transaction(["TABLE.CREATE", "t0"], *puts)[-1])
     pack_keys = list(cluster.store.list_objects("packs/"))
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/root"})
     tables[b"t0"][b"new"] = b"x" * 3000
