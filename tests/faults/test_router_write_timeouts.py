@@ -45,3 +45,24 @@ def test_new_write_avoids_links_that_have_timed_out(cluster):
     router.wait_for_info(has_primary=1)
     time.sleep(0.5)  # The links were silent from about the same time as the probe.
     router.connect().write("ROW.PUT", "orders", "key", "value")
+
+
+@pytest.mark.page_store
+def test_brief_silence_of_the_successor_does_not_extend_the_deadline_of_a_failover(cluster):
+    primary = cluster.start_primary()
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h", write_timeout="1h")
+    router = start_router(cluster)
+    client = router.connect()
+    client.write("TABLE.CREATE", "orders")
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/log/0000000002/"})
+    primary.kill()
+    router.wait_for_info(has_primary=0)
+    client.send("ROW.PUT", "orders", "1001", "paid")
+    assert successor.connect().call("PROMOTE") == "OK"
+    router.wait_for_info(has_primary=1)
+    successor.pause()
+    router.wait_for_info(has_primary=0)
+    successor.resume()
+    # The write is refused if the takeover has taken over 3.5 s.
+    assert get_error_code(client.receive()) in ("INDETERMINATE", "UNAVAILABLE")
+    successor.kill()

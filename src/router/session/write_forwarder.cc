@@ -41,7 +41,7 @@ void WriteForwarder::forward_writes() {
     indeterminate_term_ = 0;
     std::exchange(upstream_, nullptr)->release();
   }
-  if (sent_count_ > 0 && context_.directory.has_primary_failed()) cancel_overdue_transfer();
+  if (sent_count_ > 0 && has_primary_failed()) cancel_overdue_transfer();
   if (refused_count_ > 0) {
     if (sent_count_ > 0) return;
     resolve_refusals(RequestState::kUnsent);
@@ -98,6 +98,7 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
                                                      *primary, *this);
   upstream_term_ = primary->report.term;
   is_superseded_ = false;
+  if (sent_count_ == 0) was_sent_after_failure_ = context_.directory.has_primary_failed();
   // Every write that is sent to a paused primary becomes indeterminate.
   if (context_.get_time() - primary->receive_time > kSuspiciousSilence + primary->round_trip_time) {
     context_.directory.suspect_silence(*primary, context_.get_time());
@@ -211,8 +212,7 @@ void WriteForwarder::handle_delay(Upstream& upstream, Duration idle_time) {
   const Duration write_timeout = node.report.write_timeout + kWriteTimeoutMargin;
   // The wait for a primary counts toward --write-timeout. After a failure, kPrimaryTimeout also limits the repetition,
   // but in a planned switchover that would make a write indeterminate.
-  const Duration extension =
-      context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
+  const Duration extension = has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
   const bool is_outage_over_limit = outage_start_time_ && context_.get_time() - extension >= first.outage_deadline;
   // The other nodes have not lost the store. A stopping primary also lags on a slow one, and answers its writes.
   const bool has_lost_store =

@@ -33,6 +33,10 @@ class WriteForwarder final : private Upstream::Owner {
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);
+  // The directory forgets a failure once the successor has been silent for a moment and answers again.
+  [[nodiscard]] bool has_primary_failed() const {
+    return was_sent_after_failure_ || context_.directory.has_primary_failed();
+  }
   void cancel_overdue_transfer();
   // Answers or repeats the writes of `upstream`.
   void resolve_attempts(Upstream& upstream, Failure failure);
@@ -60,6 +64,7 @@ class WriteForwarder final : private Upstream::Owner {
   size_t header_bytes_ = 0;     // What `upstream_` keeps of a reply that is forwarded in parts, for receive_reply().
   bool is_superseded_ = false;  // `upstream_term_` has ended, but the replies of `upstream_` may still arrive.
   bool is_order_lost_ = false;
+  bool was_sent_after_failure_ = false;  // The outstanding writes went to the successor of a killed or silent primary.
 };
 
 }  // namespace fstore::router
