@@ -67,6 +67,9 @@ The remaining skips need `--long`, or a feature of the platform: mounts, `ptrace
 Each line of the README's known issues has one. It is strict if nothing but a fix can make it pass; the others have a comment that names the race.
 A common one is that a primary whose log nodes are starved moves its commits to the store, which removes the premise.
 
+Two tests of overload passed in all of five runs, and on 0.5.0, so no fix explains that. That of a window that fills slowly showed the bug again with 400,000 rows instead of a million.
+That of clients that keep their schedule still passes; `test_open_loop_client_with_large_bursts_is_refused` shows its bug.
+
 Some lines have a clause without a test of its own: a collision of cursors, a token after a rollback with a slow clock, a purge's omission of memory, logs and keys of scans,
 the Python client's trust in a duplicate, and slow receivers of many tenants.
 

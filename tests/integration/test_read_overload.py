@@ -154,7 +154,7 @@ def test_bounded_window_that_fills_slowly_is_not_refused(cluster):
     node = cluster.start_primary(threads=1, memory_cache="512MiB")
     writer = node.connect()
     writer.write("TABLE.CREATE", "t")
-    for start in range(0, 10**6, 10**5):
+    for start in range(0, 4 * 10**5, 10**5):
         rows = [part for index in range(start, start + 10**5) for part in (b"%08d" % index, b"paid")]
         position = writer.write("ROW.PUT", "t", *rows)
     node.wait_for_checkpoint(position)
