@@ -85,3 +85,21 @@ def test_indexer_passes_rows_that_are_not_utf8(cluster, connect):
     assert indexer["search"]("kettle") == ["\\xe9", "\\xff"]
     indexer["update_index"](session.delete("acme:products", b"\xe9"))
     assert indexer["search"]("kettle") == ["\\xff"]
+
+
+def test_save_user_does_not_repeat_a_change_whose_reply_was_lost(cluster, connect, monkeypatch):
+    client = connect(cluster.start_primary())
+    session = client.create_session()
+    session.create_tables("acme:users", "acme:users_by_email")
+    other = load_recipe("save_user", session=client.create_session())
+    commit = session._commit
+
+    def lose_reply(commands):
+        monkeypatch.setattr(session, "_commit", commit)
+        commit(commands)
+        other["save_user"]("7", None)
+        raise fstore.IndeterminateError("the reply is lost")
+
+    monkeypatch.setattr(session, "_commit", lose_reply)
+    load_recipe("save_user", session=session)["save_user"]("7", '{"email": "anna@example.com"}')
+    assert session.get("acme:users", "7", latest=True) is None
