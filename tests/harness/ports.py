@@ -1,15 +1,12 @@
 import os
 import socket
+import subprocess
 from contextlib import ExitStack
-from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
 # Below the kernel's ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
 FIRST_PORT = int(os.environ.get("TEST_FIRST_PORT", "23000"))
 PORT_RANGE = range(FIRST_PORT, FIRST_PORT + 1000)
-# States in /proc/net/tcp.
-TCP_FIN_WAIT_1 = "04"
-TCP_CLOSE_WAIT = "08"
 
 
 def reserve_ports(resources: ExitStack, port_count: int = 1) -> int:
@@ -41,12 +38,14 @@ def is_listening(port: int) -> bool:
 
 def list_half_closed_client_ports(server_port: int) -> set[int]:
     """Returns the client's port of each connection to `server_port` that only the client has closed."""
-    server_suffix = f":{server_port:04X}"
-    client_addresses = []
-    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-        _, local_address, remote_address, state, _ = line.split(maxsplit=4)
-        if state == TCP_CLOSE_WAIT and local_address.endswith(server_suffix):
-            client_addresses.append(remote_address)
-        elif state == TCP_FIN_WAIT_1 and remote_address.endswith(server_suffix):  # The FIN is behind unsent data.
-            client_addresses.append(local_address)
-    return {int(address.partition(":")[2], 16) for address in client_addresses}
+    # ss filters in the kernel. Beside other tests, /proc/net/tcp has 80,000 lines and takes 0.25 s to read.
+    command = ["ss", "--no-header", "--tcp", "--numeric", "state", "close-wait", "state", "fin-wait-1"]
+    client_ports = set()
+    for line in subprocess.check_output(command, text=True).splitlines():
+        state, _, _, *addresses = line.split()
+        local_port, remote_port = (int(address.rpartition(":")[2]) for address in addresses[:2])
+        if state == "CLOSE-WAIT" and local_port == server_port:
+            client_ports.add(remote_port)
+        elif state == "FIN-WAIT-1" and remote_port == server_port:  # The FIN is behind unsent data.
+            client_ports.add(local_port)
+    return client_ports
