@@ -37,6 +37,8 @@ def test_purge_under_a_released_primary_erases_segment_copies(cluster, released_
     cluster.start_primary(**SHORT_RETENTION).connect().write("TABLE.DROP", "t")
     if not is_tool_released:
         cluster.binary = current_binary
-    assert "the store no longer holds the purged rows" in run_successfully(cluster, "purge", timeout="15s")
+    # The stopped node may have run for long enough to be listed.
+    output = run_successfully(cluster, "purge", timeout="15s", forget=node.address)
+    assert "the store no longer holds the purged rows" in output
     assert list_keys_with_marker(cluster) == []
     run_successfully(cluster, "inspect", verify=True)

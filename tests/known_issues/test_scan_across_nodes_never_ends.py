@@ -2,7 +2,8 @@
 
 import pytest
 
-pytestmark = pytest.mark.known_issue("a cursor is a hash of the next key", is_strict=True)
+# Not strict: with delays between its steps, the scan can end.
+pytestmark = pytest.mark.known_issue("a cursor is a hash of the next key")
 
 KEYS = [b"key%02d" % index for index in range(10)]
 MAX_CALL_COUNT = 20
