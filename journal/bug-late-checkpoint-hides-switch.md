@@ -14,7 +14,9 @@ If the update had replaced a generation, no node took over before `fstore log --
 | Restore the backup as it is | Built. No write was lost, but each node that had read the late root exited again, since the backup lacks that checkpoint. |
 | **Restore the late root's checkpoint with the backup's settings** | Chosen. The primary stores the same root if the store enforces the condition. |
 
-**Fix.** Between roots with adjacent checkpoints, the higher generation serial decides.
+**Fix.** If the primary of a backup has published the next checkpoint with a lower generation serial, the backup is newer.
+
+**Review.** An independent tester (a model) showed that the first version missed the first checkpoint of a term, because it compared the checkpoints' terms first.
 
 **Cost.** None. Running nodes still exit, and a restart recovers every write if the store has the backup.
 

@@ -142,13 +142,25 @@ def test_late_root_update_does_not_hide_the_first_generation(cluster, gate):
     assert count_rows_after_restart(cluster) == ROW_COUNT
 
 
-def test_late_checkpoint_update_does_not_hide_a_concurrent_switch(cluster, gate):
+@pytest.mark.parametrize("is_first_of_term", [False, True])
+def test_late_checkpoint_update_does_not_hide_a_concurrent_switch(cluster, gate, is_first_of_term):
     primary = cluster.start_primary(store=gate.url)
     addresses = [cluster.start_log_node().address for _ in range(3)]
-    client = primary.connect()
-    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
-    gate.is_selected = lambda key, size: key == "root"
-    client.write("TABLE.CREATE", "other")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    if is_first_of_term:
+        primary.kill()
+        manifest_keys = []
+
+        def is_first_checkpoint_update(key, size):
+            if key.startswith("checkpoints/0000000002/") and key.endswith(".manifest"):
+                manifest_keys.append(key)
+            return key == "root" and bool(manifest_keys)
+
+        gate.is_selected = is_first_checkpoint_update
+        primary = cluster.start_primary(store=gate.url)
+    else:
+        gate.is_selected = lambda key, size: key == "root"
+    primary.connect().write("TABLE.CREATE", "other")
     gate.wait_until_delayed()
     result = cluster.run_log_command(nodes=",".join(addresses))
     assert result.returncode == 0, result.stderr

@@ -16,6 +16,13 @@ RootBackupName get_last_name(const Root& root, Term term) {
   return {term, root.version - std::min<uint64_t>(root.version, std::max(root.term, term) - term)};
 }
 
+// True if the primary of `switched` has published the next checkpoint in `late`, over its concurrent switch of the
+// generation. That ends the primary, and only `switched` names the log nodes that have the last writes.
+bool has_replaced_switch(const Root& late, const Root& switched) {
+  return late.checkpoint.id == switched.checkpoint.id + 1 && get_checkpoint_term(late) == switched.term &&
+         switched.generation.serial > late.generation.serial && !is_standby(late);
+}
+
 // Returns the root that the primary would have stored if the update with the checkpoint of `root` had failed its
 // condition, instead of replacing `backup`. A node that has read `root` accepts it.
 Root add_concurrent_checkpoint(const Root& backup, Root root) {
@@ -58,14 +65,11 @@ bool is_backup_newer(const Root& backup, const Root& root) {
   if (backup.database_id != root.database_id) return false;
   // Only a primary that has taken a standby over writes backups there.
   if (is_standby(backup) != is_standby(root)) return is_standby(root);
+  if (has_replaced_switch(root, backup)) return true;
+  if (has_replaced_switch(backup, root)) return false;
   // A deposed primary can reach higher checkpoint ids than its successor.
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
-  // The update of a checkpoint can replace a concurrent switch of the generation. That ends the primary, so the earlier
-  // checkpoint is intact, and only the switch names the log nodes that have the last writes.
-  const auto [min_id, max_id] = std::minmax(backup.checkpoint.id, root.checkpoint.id);
-  if (max_id == min_id + 1 && backup.generation.serial != root.generation.serial)
-    return backup.generation.serial > root.generation.serial;
   if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
   return backup.term > root.term || backup.version > root.version ||
          backup.generation.serial > root.generation.serial ||
@@ -107,9 +111,7 @@ Task<Result<RootBackups>> find_root_backups(ObjectStore& store, Root root) {
     is_newer = first_key->has_value();
   }
   if (!is_newer) co_return backups;
-  const bool is_concurrent = root.checkpoint.id == backup->checkpoint.id + 1 && !is_standby(root) &&
-                             backup->term == get_checkpoint_term(root) &&
-                             backup->generation.serial > root.generation.serial;
+  const bool is_concurrent = has_replaced_switch(root, *backup);
   backups.newer_root = is_concurrent ? add_concurrent_checkpoint(*backup, std::move(root)) : std::move(*backup);
   co_return backups;
 }
