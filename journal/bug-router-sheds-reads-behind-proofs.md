@@ -8,14 +8,15 @@ was paused for 2 s beside the primary.
 **Cause.** During a failover, a `LATEST` read waits for its proof, and the later reads of its connection wait behind it. The router took those latencies for a backlog behind a disk or the store.
 A node has always left the waits for options out of its own measure.
 
-**Fix.** The evidence of a backlog now excludes the time in which a connection's first read is one that needs a proof, or a position that its node has not shown. None of 8 runs with the paused store then refused a read for overload.
+**Fix.** The evidence of a backlog now excludes the time in which a connection's first read is one that needs a proof or a position, unless its node had reported a proof from after the read's start before its turn.
+None of 8 runs with the paused store then refused a read for overload.
 
 | Option | Result |
 | --- | --- |
 | Restart a connection's delay after each such read, as after a command | Rejected on paper. With one `LATEST` read in 20, no real backlog would be noticed. |
-| Exclude the waits only if the node reports a high staleness | Not built. It needs another threshold, and reports are up to 100 ms old. |
-| **Subtract only those reads' own time** | Chosen |
+| Subtract the time of every read that needs a proof | **A regression.** I assumed that the nodes would shed the backlog of such reads, and had not measured it. An independent tester (a model) sent 2,000 `LATEST` or string reads/s to a store that serves 1,000. Nothing was shed, and the median reached 7 s after 14 s. |
+| **The same, only while the proof is missing** | Chosen. That tester's script has a median of 16 ms again. |
 
-**Cost.** If all reads need a proof, as string reads do, and the nodes have idle CPU time, the router no longer sheds a backlog behind their disks after 0.5 s. The nodes shed it after 2 s.
+**Cost.** One more comparison for each reply. In that script, the latency of `LATEST` and `MAXSTALE` reads returned to normal about one interval of 2 s later than with the earlier router, in one run each.
 
-**Tests.** `RouterBalancingTest.ReadsThatWaitBehindProofsAreNoOverload` had 1,575 refusals without the fix. `BacklogBehindPeersOrTheStoreIsRefusedAlthoughSomeReadsNeedProofs` checks the other direction. The test that failed is unchanged.
+**Tests.** `RouterBalancingTest.ReadsThatWaitBehindProofsAreNoOverload` had 1,575 refusals without the fix. `BacklogBehindPeersOrTheStoreIsRefusedAlthoughAllReadsNeedProofs` fails with the second option. The test that failed at first is unchanged.

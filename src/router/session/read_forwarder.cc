@@ -253,6 +253,8 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   if (attempt.latency_class <= LatencyClass::kSmall && upstream.get_delay(attempt) > kBacklogLatency) {
     context_.retries.record_failure(node, RetryCause::kLate, context_.get_time());
   }
+  // A read that had its proof before its turn has waited only for a backlog.
+  if (std::exchange(reported_proof_time_, node.report.get_proof_time()) >= attempt.send_time) request->may_wait = false;
   request->position = find_position(reply);
   if (request->call_database) reply = unwrap_call_reply(reply, context_.options.routing.tenant_rule, request->tenants);
   if (request->position) {

@@ -101,6 +101,7 @@ class ReadForwarder final : private Upstream::Owner {
   TimePoint delivery_time_ = kDistantPast;  // Of the last reply.
   // The part of the last reply's delay in which the session's first read was not one that may wait for its options.
   Duration backlog_delay_{};
+  TimePoint reported_proof_time_ = kDistantPast;  // Of the node that has sent the last reply, when that arrived.
   bool has_delivered_read_ = false;
   bool has_unsent_request_ = false;
   bool is_leaving_node_ = false;  // No read starts until the outstanding ones are answered.

@@ -260,10 +260,11 @@ TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefused) {
   EXPECT_EQ(run_reads(12s, [] {}, 10s).failure_count, 0);
 }
 
-TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefusedAlthoughSomeReadsNeedProofs) {
+TEST_F(RouterBalancingTest, BacklogBehindPeersOrTheStoreIsRefusedAlthoughAllReadsNeedProofs) {
   read_interval_ = 100us;
   client_count_ = 50;
-  latest_percent_ = 10;
+  latest_percent_ = 100;
+  for (FakeNode& node : nodes_) node.report.staleness = 150ms;
   start_clients();
   set_total_capacity(0.25, false);
   EXPECT_LT(run_reads(16s, [] {}, 12s).latencies.back(), 2500ms);
@@ -275,6 +276,7 @@ TEST_F(RouterBalancingTest, ReadsThatWaitBehindProofsAreNoOverload) {
   latest_percent_ = 5;
   start_clients();
   proof_delay_ = 1500ms;
+  for (FakeNode& node : nodes_) node.report.staleness = proof_delay_;
   EXPECT_EQ(run_reads(6s).failure_count, 0);
 }
 
