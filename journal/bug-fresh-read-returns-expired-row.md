@@ -35,7 +35,8 @@ A third independent tester showed that refusal without any due row, and measured
 **A follower's slow clock.** A fourth independent tester got the token for as long as a follower's clock was behind, without a primary. Trusting the store's clock instead gave a fifth tester
 a `ROW.TTL` of 0 for a live row after that clock had jumped. The last reading of a primary's clock now decides between the two. A node that never had one cannot tell which is right: it refuses rows that are overdue by the store's clock,
 and counts times to live from the earlier one. A sixth tester got the token from a deposed primary with a slow clock, which had never reached its successor and still trusted its own reading.
-A reading now ends with its term (`test_former_primary_with_a_slow_clock_returns_no_expired_row`).
+A reading now ends with its term (`test_former_primary_with_a_slow_clock_returns_no_expired_row`). That has a cost, which a seventh tester showed: while the store's clock is an hour ahead, a follower
+that has never reached the new primary refuses fresh reads of live rows that expire within that hour. With a slow clock of its own, its times to live stop counting down.
 
 **A lost request.** The test of snapshots showed that a later change of `LogSubscriber` had dropped the deadline from a follower's probes. Its reads then waited for the primary's next sweep. It is sent again.
 

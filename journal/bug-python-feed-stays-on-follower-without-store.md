@@ -8,6 +8,8 @@
 
 **Fix.** The client tries the next node, as the router does. Each search continues between requests, so the rounds go on beyond `retry_timeout` while a node is searching.
 
-**Cost.** A search that takes over 5 s runs on several nodes.
+A first version went through all nodes. A second tester showed that with five, each dropped its search before its next turn, so a search of 7 s took 40 s or more. The client now alternates between two.
+
+**Cost.** A search that takes over 5 s runs on two nodes, and one of 7 s returns after 10 s.
 
 **Test.** `test_search_of_the_history_moves_to_another_node_or_outlasts_retry_timeout`, with a simulated refusal. The tester's script on real processes passes too.

@@ -10,4 +10,7 @@
 
 **Cost.** A session that really has a lost position opens one connection for each request.
 
+**The same in PHP.** A second tester showed it for `Session.php` on `pconnect()`. A session now repeats its first request once, on a new connection
+(`test_php_session_does_not_inherit_a_lost_write_from_a_persistent_connection`).
+
 **Test.** `test_python_session_does_not_inherit_a_lost_write_from_a_pooled_connection`.

@@ -26,6 +26,7 @@ final class Session
     private bool $needsBarrier = false;
     /** True if the last command may have left an open transaction or a part of its reply on the connection. */
     private bool $needsClose = false;
+    private bool $hasUsedConnection = false;
 
     public function __construct(private readonly Redis $redis, public int $position = 0)
     {
@@ -98,12 +99,27 @@ final class Session
         return array_map(fn ($reply) => is_array($reply) ? $reply[0] : $reply, $replies);
     }
 
+    /** A persistent connection gets DIVERGED also for a lost write that an earlier request has seen on it. */
+    private function executeCommands(array ...$commands): array
+    {
+        $isFirstUse = !$this->hasUsedConnection;
+        $this->hasUsedConnection = true;
+        try {
+            return $this->sendCommands(...$commands);
+        } catch (RedisException $error) {
+            if (!$isFirstUse || !str_starts_with($error->getMessage(), 'DIVERGED ')) {
+                throw $error;
+            }
+            return $this->sendCommands(...$commands); // The error has closed that connection.
+        }
+    }
+
     /**
      * Sends each command once the previous one has succeeded, all on one connection, and returns the last reply.
      * In phpredis 5, exec() waits for the read timeout: after multi() if EXEC fails, and after pipeline() once for each
      * reply that a lost connection owes.
      */
-    private function executeCommands(array ...$commands): array
+    private function sendCommands(array ...$commands): array
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
         $database = 0;

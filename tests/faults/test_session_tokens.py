@@ -1,10 +1,13 @@
 """A session learns that its write is lost, whatever its next request is."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import fstore
 from fstore.node import Connection
 from harness.client import get_error_code
+from harness.php import run_with_session
 from harness.ports import format_address
 from harness.router import start_router
 from harness.waiting import TIMEOUT_S, wait_until
@@ -137,3 +140,37 @@ def test_python_session_does_not_inherit_a_lost_write_from_a_pooled_connection(c
             assert session.get("orders", "2") == b"open"
         with pytest.raises(fstore.DivergedError):
             victim.get("orders", "1")
+
+
+@pytest.mark.log_nodes
+def test_php_session_does_not_inherit_a_lost_write_from_a_persistent_connection(cluster, primary):
+    follower = cluster.start_follower()
+    router = start_router(cluster)
+    lost_path, recovered_path = cluster.directory / "lost", cluster.directory / "recovered"
+    program = f"""
+        $position = $session->executeTransaction(['ROW.PUT', 'orders', '1', 'paid'])[0];
+        touch('{lost_path}');
+        while (!file_exists('{recovered_path}')) usleep(10000);
+        echo (new Fstore\\Session($redis))->executeRead('ROW.GET', 'orders', '2', 'LATEST', 'WAIT', 30000), "\\n";
+        try {{
+            (new Fstore\\Session($redis, $position))->executeRead('ROW.GET', 'orders', '2');
+        }} catch (RedisException $error) {{
+            echo strtok($error->getMessage(), ' ');
+        }}
+    """
+    with ThreadPoolExecutor() as executor:
+
+        def start_program():
+            future = executor.submit(run_with_session, router.port, program)
+            wait_until(lost_path.exists, "the program has written")
+            return future
+
+        future = lose_next_write(cluster, primary, start_program)
+        position = primary.connect().write("ROW.PUT", "orders", "2", "open")
+        follower.kill()
+        wait_until(
+            lambda: not get_error_code(router.connect().call("ROW.GET", "orders", "2", "AFTER", position)),
+            "the router serves the new history",
+        )
+        recovered_path.touch()
+        assert future.result() == ["open", "DIVERGED"]

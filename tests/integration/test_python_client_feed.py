@@ -88,24 +88,26 @@ def test_cursor_before_the_history_raises_an_error(cluster):
             session.read_changes(0)
 
 
-@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.parametrize("node_count", [1, 2, 3])
 def test_search_of_the_history_moves_to_another_node_or_outlasts_retry_timeout(cluster, monkeypatch, node_count):
     primary = cluster.start_primary(create_history="24h")
-    follower = cluster.start_follower()
+    followers = [cluster.start_follower() for _ in range(node_count)]
     cursor = primary.connect().write("TABLE.CREATE", "orders")
     position = primary.connect().write("ROW.PUT", "orders", "1", "paid")
-    follower.wait_for_checkpoint(position)
+    for follower in followers:
+        follower.wait_for_checkpoint(position)
     pools = []
     execute_wait = Pool.execute_wait
 
-    def refuse_first_request(pool, *arguments):
+    def refuse_first_requests(pool, *arguments):
         pools.append(pool)
-        if len(pools) == 1:
+        if len(pools) <= 2:
             raise RefusalError("UNAVAILABLE the node is still reading the history up to the cursor; repeat the request")
         return execute_wait(pool, *arguments)
 
-    monkeypatch.setattr(Pool, "execute_wait", refuse_first_request)
-    addresses = [follower.address, primary.address][:node_count]
+    monkeypatch.setattr(Pool, "execute_wait", refuse_first_requests)
+    addresses = [follower.address for follower in followers]
     with fstore.Client(addresses, read_timeout=TIMEOUT_S, retry_timeout=0) as client:
         assert [record.position for record in client.create_session().read_changes(cursor).records] == [position]
-    assert len(set(pools)) == node_count
+    assert len(set(pools[:2])) == min(node_count, 2)
+    assert set(pools[2:]) <= set(pools[:2])

@@ -24,6 +24,12 @@ from fstore.router import Retry, Router
 # A proof of freshness takes a request to the store, even on a node that has nothing to catch up on.
 MIN_PROOF_WAIT_MS = 250
 MAX_FEED_WAIT_S = 300.0
+# One node's search of the history may be stalled. With more, each would drop its search before its next turn.
+MAX_SEARCHING_NODE_COUNT = 2
+
+
+class _SearchInProgressError(Exception):
+    """Ends a round over the nodes early."""
 
 
 class Transaction(Writer[None]):
@@ -161,10 +167,10 @@ class Session(Reader, Writer[int]):
             raise ValueError(f"wait is {wait}, expected 0 to {MAX_FEED_WAIT_S:g} seconds")
         command = ("LOG.READ", cursor, "PREFIX", prefix, "LIMIT", limit, "WAIT", round(wait * 1000))
         start_time = time.monotonic()
-        is_searching = False
+        search_count = 0
 
         def read_from_node(node: Node) -> Any:
-            nonlocal is_searching
+            nonlocal search_count
             # LOG.READ checks only its cursor. It continues from the state of an earlier read on its connection.
             check: Command | None = None
             if self._read_options or self.position not in (0, cursor):
@@ -174,18 +180,22 @@ class Session(Reader, Writer[int]):
             except SnapshotLostError as error:  # Both have the code EXPIRED.
                 raise CursorExpiredError(str(error)) from None
             except RefusalError as error:
-                is_searching = is_searching or "still reading the history" in str(error)
+                search_count += "still reading the history" in str(error)
+                if search_count == MAX_SEARCHING_NODE_COUNT:
+                    raise _SearchInProgressError(f"{node.address}: {error}") from error
                 raise
 
         while True:
             try:
                 batch = parse_change_batch(self._router.route_read(read_from_node, prefix))
                 break
-            except UnavailableError:
+            except (UnavailableError, _SearchInProgressError) as error:
                 # A node's search continues between requests, and can take longer than retry_timeout.
-                if not is_searching or time.monotonic() >= start_time + MAX_LONG_READ_S:
+                if search_count == 0:
                     raise
-                is_searching = False
+                if time.monotonic() >= start_time + MAX_LONG_READ_S:
+                    raise UnavailableError(str(error)) from error
+                search_count = 0
         if batch.cursor > self.position:
             self._advance_position(batch.cursor)
         if batch.cursor == cursor and wait > 0 and self._read_options:
