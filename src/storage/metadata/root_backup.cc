@@ -66,7 +66,8 @@ bool is_backup_newer(const Root& backup, const Root& root) {
   // Only a primary that has taken a standby over writes backups there.
   if (is_standby(backup) != is_standby(root)) return is_standby(root);
   if (has_replaced_switch(root, backup)) return true;
-  if (has_replaced_switch(backup, root)) return false;
+  // If `backup` is of a later term, the switch is the late update.
+  if (backup.term == root.term && has_replaced_switch(backup, root)) return false;
   // A deposed primary can reach higher checkpoint ids than its successor.
   if (get_checkpoint_term(backup) != get_checkpoint_term(root))
     return get_checkpoint_term(backup) > get_checkpoint_term(root);
