@@ -178,11 +178,14 @@ def test_primary_that_cannot_write_packs_is_replaced(scenario):
 def test_full_store_refuses_writes_and_is_collected_without_a_primary(scenario):
     for primary in scenario.run_rounds():
         store, client = scenario.cluster.page_store, primary.connect()
-        store.set_faults({"fault": "status_507", "methods": ["PUT"]})
-        store.wait_for_injections(20)
+        full_store = {"fault": "status_507", "methods": ["PUT"]}
+        # The injections take about one retention period, after which the primary would leave no garbage.
+        store.set_faults(full_store, {"fault": "stall", "methods": ["DELETE"], "key_contains": "/log/"})
+        wait_until(lambda: store.list_injection_counts()[0] >= 20, "20 PUTs are refused")  # noqa: B023
         assert "the store is full" in client.expect_error("UNAVAILABLE", "TABLE.CREATE", "refused").text
         primary.kill()
         oldest_segment_key = min(list(store.list_log_keys().values())[-1])
+        store.set_faults(full_store)
         wait_until(lambda: oldest_segment_key not in store.list_objects("log/"), "the log is collected")  # noqa: B023
         store.set_faults()
         primary.restart()

@@ -138,8 +138,11 @@ class PageStore(Store):
 
     def get_injection_count(self) -> int:
         """Returns the lowest number of faults that any rule has injected."""
+        return min(self.list_injection_counts())
+
+    def list_injection_counts(self) -> list[int]:
         rules = json.loads(self._send_request("GET", "/_faults")[1])["rules"]
-        return min(int(rule["injected_count"]) for rule in rules)
+        return [int(rule["injected_count"]) for rule in rules]
 
 
 class MinioStore(Store):
