@@ -1,5 +1,6 @@
 """A session learns that its write is lost, whatever its next request is."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -129,7 +130,8 @@ def test_python_session_does_not_inherit_a_lost_write_from_a_pooled_connection(c
 
         lose_next_write(cluster, primary, write_and_read)
         position = primary.connect().write("ROW.PUT", "orders", "2", "open")
-        follower.kill()
+        follower.send_signal(signal.SIGKILL)  # It may have exited, since it has applied the lost write.
+        follower.wait_for_exit()
         session = client.create_session(str(position), max_staleness=TIMEOUT_S)
         if request_name == "snapshot":
             with session.open_snapshot() as snapshot:
@@ -167,7 +169,8 @@ def test_php_session_does_not_inherit_a_lost_write_from_a_persistent_connection(
 
         future = lose_next_write(cluster, primary, start_program)
         position = primary.connect().write("ROW.PUT", "orders", "2", "open")
-        follower.kill()
+        follower.send_signal(signal.SIGKILL)  # It may have exited, since it has applied the lost write.
+        follower.wait_for_exit()
         wait_until(
             lambda: not get_error_code(router.connect().call("ROW.GET", "orders", "2", "AFTER", position)),
             "the router serves the new history",

@@ -4,6 +4,7 @@
 #include "cluster/store_log/tail_recovery.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/standby.h"
 #include "storage/log/log_objects.h"
 
 namespace fstore {
@@ -99,6 +100,8 @@ Task<Result<LogEnd>> StoreLog::seal_earlier_terms(SealRequest request) {
     }
     if (slot.term == claim.term) {
       replica_.roots.begin_own_term(slot);
+      // The gap in a standby's root is its source's, and the standby may lack the log before it.
+      if (is_standby(claim)) co_return end;
       co_return co_await write_position_gap(claim, end);
     }
     if (std::exchange(filled_slot, std::nullopt) == slot) {
