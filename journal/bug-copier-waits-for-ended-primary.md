@@ -12,4 +12,4 @@
 
 **Cost.** If a standby's copier restarts, exits or gives up the wait while no primary answers, its lease stays until it expires. A plain copy still exits only once the lease has ended or its retries have.
 
-**Tests.** `tests/faults/test_copy_loses_primary.py`.
+**Tests.** `tests/faults/test_copy_loses_primary.py`, and the expected failure `tests/known_issues/test_copier_abandons_its_lease.py`.

@@ -18,6 +18,11 @@ If the update had replaced a generation, no node took over before `fstore log --
 
 **Review.** An independent tester (a model) showed that the first version missed the first checkpoint of a term, because it compared the checkpoints' terms first.
 
+The first version also let a former primary's late switch beat its successor's backup, so that direction now needs equal terms.
+
+In that state each root counts as newer than the other. `fstore repair` selected twice, which ended at the late one, and now does so only after an interrupted repair.
+A switch to the store raised the version by only 1, so the late root had the name of its backup, which was never read. Every switch now raises it by 2.
+
 **Cost.** None. Running nodes still exit, and a restart recovers every write if the store has the backup.
 
-**Test.** `test_late_checkpoint_update_does_not_hide_a_concurrent_switch` in `tests/faults/test_ignored_conditions.py`.
+**Test.** `test_late_checkpoint_update_does_not_hide_a_concurrent_switch` and `test_late_switch_of_a_former_primary_does_not_replace_the_successors_window` in `tests/faults/test_ignored_conditions.py`.

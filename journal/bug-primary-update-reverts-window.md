@@ -20,7 +20,7 @@ Purges and standbys record nothing in the root. `fstore log --nodes` already wai
 | The tool repeats its update until it stays | It could shorten a window that another command has just confirmed. Not built. |
 | **The tool waits until the primary has read the window, and the primary keeps what it has read** | Chosen |
 
-**Fix.** `--keep` succeeds once the primary's `INFO` has the window, and fails if the stored window changes first. A primary that has read another root with the version of its own update stores that root's window again.
+**Fix.** `--keep` succeeds once the primary's `INFO` has the window, and fails if the stored window changes first. A primary that has read a tool's root during its own update, which has replaced that root, stores that root's window again.
 
 **Cost.** `--keep` waits for the primary's next read of the root. Of two concurrent commands, one can fail. Every user sees `history_window_ms` in `INFO`.
 

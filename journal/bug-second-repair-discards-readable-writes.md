@@ -8,6 +8,6 @@
 
 **Fix.** At the last position that a repair has kept, the walk continues at the seal of that repair's term. Nodes cannot follow that jump, so the second repair copies the segments to its own term, as after a truncation.
 
-**Cost.** That plan still needs `--accept-data-loss`, with the true end of the log as its last position.
+**Cost.** That plan still needs `--accept-data-loss`, with the true end of the log as its last position. Like every truncation, it ends the copying to an existing standby.
 
 **Test.** `test_second_repair_keeps_the_writes_after_a_lost_catalog_of_the_first`.

@@ -17,7 +17,7 @@ from harness.repair import (
 )
 from harness.request_gate import RequestGate
 from harness.store import BUCKET, PREFIX, format_store_url
-from harness.transfer import SHORT_RETENTION, run_successfully, start_command
+from harness.transfer import SHORT_RETENTION, read_objects, replace_objects, run_successfully, start_command
 from harness.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.page_store
@@ -177,6 +177,63 @@ def test_late_checkpoint_update_does_not_hide_a_concurrent_switch(cluster, gate,
     gate.apply_without_condition()
 
     assert count_rows_after_restart(cluster) == ROW_COUNT
+
+
+def test_late_tool_update_does_not_hide_a_switch_to_the_store(cluster):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary(checkpoint_interval="1h", create_history="0s")
+    log_nodes = cluster.enable_log_nodes()
+    primary.connect().write_to_store("TABLE.CREATE", "t")
+    tool_gate = DelayingGate(cluster)
+    tool_gate.is_selected = lambda key, size: key == "root"
+    tool_gate.is_refused = lambda method, key: tool_gate.delayed_key is not None
+    tool = start_command(cluster, "history", keep="48h", store=tool_gate.url)
+    tool_gate.wait_until_delayed()
+    for node in log_nodes:
+        node.kill()
+    wait_until(lambda: "writes commit in the store" in primary.read_log(), "writes commit in the store")
+    root = cluster.store.get_object("root")
+    wait_until(
+        lambda: root in map(cluster.store.find_object, cluster.store.list_objects("history/")), "the root has a backup"
+    )
+    write_rows(primary)
+    primary.kill()
+    tool.kill()
+    tool_gate.apply_without_condition()
+
+    assert count_rows_after_restart(cluster) == ROW_COUNT
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_late_switch_of_a_former_primary_does_not_replace_the_successors_window(cluster, is_repaired):
+    cluster.uses_log_nodes = False
+    primary = cluster.start_primary()
+    addresses = [cluster.start_log_node().address for _ in range(3)]
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.kill()
+    # The store is rolled back, so that term 2 switches in one history and publishes a checkpoint in the other.
+    objects = read_objects(cluster)
+    primary = cluster.start_primary(checkpoint_interval="1h")
+    assert cluster.run_log_command(nodes=",".join(addresses)).returncode == 0
+    primary.kill()
+    late_root = cluster.store.get_object("root")
+    replace_objects(cluster, objects)
+    primary = cluster.start_primary()
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "other"))
+    primary.kill()
+    successor = cluster.start_primary(checkpoint_interval="1h")
+    successor.kill()
+    run_successfully(cluster, "history", keep="7d")
+    cluster.store.put_object("root", late_root)
+    if is_repaired:
+        run_successfully(cluster, "repair", apply=True)
+    else:
+        # A node exits once it has restored the backup, because it has read the later generation.
+        node = cluster.spawn_node("primary")
+        node.wait_for_exit()
+        assert "taking over" not in node.read_log()
+
+    assert cluster.start_primary().get_info()["history_window_ms"] == 7 * 86_400_000
 
 
 def test_deposed_primary_commits_nothing_on_a_new_generation(cluster, gate):

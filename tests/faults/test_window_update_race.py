@@ -64,6 +64,25 @@ def test_confirmed_window_outlasts_a_pending_update_of_the_primary(cluster, held
 
 
 # Not strict: the held update can be one without a new checkpoint.
+def test_confirmed_window_outlasts_a_pending_switch_to_the_store(cluster):
+    cluster.uses_log_nodes = False
+    gate = RootGate(cluster.reserve_ports(), cluster.store_port)
+    gate.held_methods = ("PUT",)
+    cluster.add_cleanup(gate.close)
+    primary = cluster.start_primary(store=format_store_url(gate.port), checkpoint_interval="1h")
+    log_nodes = cluster.enable_log_nodes()
+    run_successfully(cluster, "history", keep="1h")
+    gate.hold_from("PUT", "/root")
+    for node in log_nodes:
+        node.kill()
+    gate.wait_until_holding()
+    run_successfully(cluster, "history", keep="7d")
+    release_without_condition(cluster, gate)
+
+    wait_until(lambda: "writes commit in the store" in primary.read_log(), "the switch has ended")
+    wait_until(lambda: read_window(cluster) == "window: 7d", "the primary has stored the window again")
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the backup of the tool's root has the older checkpoint")
 def test_confirmed_window_outlasts_a_pending_update_of_a_crashed_primary(cluster):
     primary, gate = start_primary_with_pending_update(cluster, ("PUT",))

@@ -243,8 +243,8 @@ void StoreAuditor::observe_root(const std::string& body) {
   const Checkpoint& checkpoint = root_.checkpoint;
   spdlog::debug("root version {}: term {} of {}, checkpoint {} at position {}, floor {}", root_.version, root_.term,
                 root_.primary_address, checkpoint.id, checkpoint.point.position, root_.get_log_floor());
-  const bool opens_generation = root_.generation.is_open() && root_.generation.serial != previous.generation.serial;
-  const bool is_successor = root_.version == previous.version + (opens_generation ? 2 : 1) &&
+  const bool switches_generation = root_.generation.serial != previous.generation.serial;
+  const bool is_successor = root_.version == previous.version + (switches_generation ? 2 : 1) &&
                             root_.term >= previous.term && root_.stored_format >= previous.stored_format &&
                             root_.get_log_floor() >= previous.get_log_floor() &&
                             (checkpoint == previous.checkpoint || checkpoint.id == previous.checkpoint.id + 1);

@@ -137,7 +137,9 @@ Task<Status> remove_interrupted_repairs(ObjectStore& store, StoreInventory& inve
     inventory.interrupted_repairs.emplace_back(backup.term, backup.version);
     roots.erase(roots.begin() + static_cast<ptrdiff_t>(index));
   }
-  std::iter_swap(roots.begin(), std::ranges::min_element(roots, is_backup_newer));
+  // Two divergent roots can each count as newer, and the stored one must not displace the backup again.
+  if (!inventory.interrupted_repairs.empty())
+    std::iter_swap(roots.begin(), std::ranges::min_element(roots, is_backup_newer));
   co_return Status();
 }
 

@@ -104,12 +104,13 @@ Task<Result<StoredRoot>> wait_for_later_term(const RootTracker& roots, Term term
   co_return make_conflict_error(*roots.get_newest_root());
 }
 
-// `stored` is the result of this node's update. If the primary has meanwhile read a tool's root with the same version,
-// the store has ignored the condition of that update, and the tool may have confirmed its window.
-Task<Result<StoredRoot>> restore_replaced_window(RootTracker& roots, StoredRoot stored) {
-  const std::shared_ptr<const Root> newest = roots.get_newest_root();
+// `stored` is the result of this node's update of `expected_version`, during which it has read `newest`. If that is a
+// tool's root between the two, the store has ignored the condition, and the tool may have confirmed its window.
+Task<Result<StoredRoot>> restore_replaced_window(RootTracker& roots, StoredRoot stored, uint64_t expected_version,
+                                                 std::shared_ptr<const Root> newest) {
   Root root = stored.root;
-  if (roots.get_own_first_slot().term != root.term || newest->term != root.term || newest->version != root.version ||
+  if (roots.get_own_first_slot().term != root.term || !newest || newest->term != root.term ||
+      newest->version <= expected_version || newest->version > root.version ||
       newest->history_window_ms == root.history_window_ms) {
     co_return stored;
   }
@@ -298,9 +299,9 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   if (has_conflict(expected.root, update, base)) co_return make_conflict_error(expected.root);
   for (Backoff backoff;; co_await backoff.sleep()) {
     if (adds_checkpoint_to_term(update, base, sealed_term_)) co_return co_await wait_for_later_term(*this, update.term);
-    // No update that the store applies over a new generation may have its version, or the name of its backup.
-    const bool opens_generation = update.generation.is_open() && update.generation.serial != base.generation.serial;
-    root.version = expected.root.version + (opens_generation ? 2 : 1);
+    // No update that the store applies over a switch may have its version, or the name of its backup.
+    const bool switches_generation = update.generation.serial != base.generation.serial;
+    root.version = expected.root.version + (switches_generation ? 2 : 1);
     merge_settings(root, update, base, expected.root);
     if (root.stored_format >= StoredFormat::k4 && root.location.empty()) root.location = store_.get_location();
     {
@@ -309,6 +310,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     }
     const uint64_t retry_count = store_.get_traffic().retry_count;
     Result<std::string> etag = co_await put_root(root, expected.etag);
+    const std::shared_ptr<const Root> newest = get_newest_root();
     // The count includes the retries of other requests.
     if (!etag || store_.get_traffic().retry_count != retry_count) {
       const MutexLock lock(mutex_);
@@ -317,7 +319,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     if (etag) {
       StoredRoot stored{std::move(root), std::move(*etag)};
       observe_stored_root(stored);
-      co_return co_await restore_replaced_window(*this, std::move(stored));
+      co_return co_await restore_replaced_window(*this, std::move(stored), expected.root.version, newest);
     }
     if (etag.error().code != ErrorCode::kPreconditionFailed) errors_.report_error("updating the root", etag.error());
 
@@ -339,7 +341,8 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     }
     if (is_equal_apart_from_settings(actual->root, root) && has_changed_settings(actual->root, update, base)) {
       record_rare_branch("root update confirmed by reading it back");
-      co_return co_await restore_replaced_window(*this, std::move(*actual));
+      if (actual->root.version != root.version) co_return actual;
+      co_return co_await restore_replaced_window(*this, std::move(*actual), expected.root.version, newest);
     }
     if (has_conflict(actual->root, update, base)) co_return make_conflict_error(actual->root);
     record_rare_branch("root update repeated after the format was raised");
