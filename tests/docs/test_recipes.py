@@ -103,3 +103,12 @@ def test_save_user_does_not_repeat_a_change_whose_reply_was_lost(cluster, connec
     monkeypatch.setattr(session, "_commit", lose_reply)
     load_recipe("save_user", session=session)["save_user"]("7", '{"email": "anna@example.com"}')
     assert session.get("acme:users", "7", latest=True) is None
+
+
+def test_indexer_reloads_a_table_whose_name_has_a_zero_byte(cluster, connect):
+    session = connect(cluster.start_primary(create_history="24h")).create_session()
+    session.create_tables("acme:products\0")
+    position = session.put("acme:products\0", "1", "steel kettle")
+    indexer = load_recipe("update_index", session=session)
+    indexer["load_export"](position, b"acme:products\0")
+    assert indexer["search"]("kettle") == ["1"]

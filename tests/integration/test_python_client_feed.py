@@ -8,7 +8,7 @@ import pytest
 
 import fstore
 from fstore.errors import RefusalError
-from fstore.node import Pool
+from fstore.node import Node, Pool
 from harness.waiting import TIMEOUT_S, wait_until
 
 TIMEOUTS = {"write_timeout": TIMEOUT_S, "retry_timeout": TIMEOUT_S}
@@ -101,13 +101,14 @@ def test_search_of_the_history_moves_to_another_node_or_outlasts_retry_timeout(c
 
     def refuse_first_requests(pool, *arguments):
         pools.append(pool)
-        if len(pools) <= 2:
+        if len(pools) <= 3:
             raise RefusalError("UNAVAILABLE the node is still reading the history up to the cursor; repeat the request")
         return execute_wait(pool, *arguments)
 
     monkeypatch.setattr(Pool, "execute_wait", refuse_first_requests)
+    monkeypatch.setattr(Node, "check_state", lambda _: None)  # A node's readiness would change the order.
     addresses = [follower.address for follower in followers]
     with fstore.Client(addresses, read_timeout=TIMEOUT_S, retry_timeout=0) as client:
         assert [record.position for record in client.create_session().read_changes(cursor).records] == [position]
-    assert len(set(pools[:2])) == min(node_count, 2)
-    assert set(pools[2:]) <= set(pools[:2])
+    assert pools[2] is pools[0]
+    assert len(set(pools)) == node_count

@@ -182,6 +182,7 @@ class Session(Reader, Writer[int]):
             except RefusalError as error:
                 search_count += "still reading the history" in str(error)
                 if search_count == MAX_SEARCHING_NODE_COUNT:
+                    node.record_failure(0)  # The next round tries another one beside the first.
                     raise _SearchInProgressError(f"{node.address}: {error}") from error
                 raise
 
