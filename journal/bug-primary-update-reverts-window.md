@@ -22,6 +22,8 @@ Purges and standbys record nothing in the root. `fstore log --nodes` already wai
 
 **Fix.** `--keep` succeeds once the primary's `INFO` has the window, and fails if the stored window changes first. A primary that has read a tool's root during its own update, which has replaced that root, stores that root's window again.
 
+An independent tester (a model) of that fix found one more order: the update times out, the primary reads the tool's root, and the store applies the first attempt before the repetition. The primary now restores the window then too.
+
 **Cost.** `--keep` waits for the primary's next read of the root. Of two concurrent commands, one can fail. Every user sees `history_window_ms` in `INFO`.
 
 **Still open.** The window can revert if no primary answers the tool, or if the primary crashes before it has stored the window again. The first option above would narrow that to a crashed primary, and its successor could read the same backup.

@@ -1,11 +1,13 @@
 """The store ignores the condition of the primary's update of the root, which overlaps `fstore history --keep`."""
 
+import threading
+
 import pytest
 
 from harness.request_gate import RequestGate
 from harness.store import format_store_url
 from harness.transfer import run_successfully, start_command
-from harness.waiting import poll_until, wait_until
+from harness.waiting import TIMEOUT_S, poll_until, wait_until
 
 pytestmark = pytest.mark.page_store
 
@@ -91,3 +93,44 @@ def test_confirmed_window_outlasts_a_pending_update_of_a_crashed_primary(cluster
     release_without_condition(cluster, gate)
     cluster.start_primary()
     assert read_window(cluster) == "window: 7d"
+
+
+class ConditionGate(RequestGate):
+    """Once it is enabled, holds the updates of the root, separately for each If-Match."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.is_enabled = False
+        self.releases = {}
+
+    def admit_request(self, request):
+        if self.is_enabled and request.command == "PUT" and request.path.endswith("/root"):
+            self.releases.setdefault(request.headers["If-Match"], threading.Event()).wait(TIMEOUT_S)
+
+
+@pytest.mark.parametrize("update", ["checkpoint", "switch"])
+def test_confirmed_window_outlasts_an_attempt_that_precedes_its_repetition(cluster, update):
+    cluster.uses_log_nodes = False
+    gate = ConditionGate(cluster.reserve_ports(), cluster.store_port)
+    cluster.add_cleanup(gate.close)
+    options = {"checkpoint_interval": "1h"} if update == "switch" else {}
+    primary = cluster.start_primary(store=format_store_url(gate.port), create_history="1h", **options)
+    log_nodes = cluster.enable_log_nodes() if update == "switch" else []
+    gate.is_enabled = True
+    for node in log_nodes:
+        node.kill()
+    if update == "checkpoint":
+        primary.connect().write("TABLE.CREATE", "orders")
+    wait_until(lambda: gate.releases, "the primary updates the root")
+    run_successfully(cluster, "history", keep="7d")
+    wait_until(lambda: len(gate.releases) == 2, "the primary repeats its update on the tool's root")
+    first_release = next(iter(gate.releases.values()))
+    tool_root = cluster.store.get_object("root")
+    cluster.page_store.set_faults({"fault": "ignore_if_match", "methods": ["PUT"], "key_contains": "/root", "count": 1})
+    first_release.set()
+    wait_until(lambda: cluster.store.get_object("root") != tool_root, "the first attempt replaces the tool's root")
+    gate.is_enabled = False
+    for release in list(gate.releases.values()):
+        release.set()
+
+    wait_until(lambda: read_window(cluster) == "window: 7d", "the primary has stored the window again")

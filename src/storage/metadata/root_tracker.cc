@@ -328,6 +328,13 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       errors_.report_error("confirming an update of the root", actual.error());
       continue;
     }
+    // Only an earlier attempt has this update with a lower version. The store has applied it over `expected`.
+    if (get_own_first_slot().term == root.term && actual->root.version < root.version &&
+        actual->root.history_window_ms != expected.root.history_window_ms &&
+        is_equal_apart_from_settings(actual->root, root) && has_changed_settings(actual->root, update, base)) {
+      co_return co_await restore_replaced_window(*this, std::move(*actual), base.version,
+                                                 std::make_shared<const Root>(expected.root));
+    }
     if (actual->root.version == expected.root.version) {
       if (should_abandon && should_abandon()) {
         co_return make_error(ErrorCode::kPreconditionFailed, "the update of the root failed, and is no longer needed");
