@@ -13,3 +13,6 @@
 **Cost.** If a standby's copier restarts, exits or gives up the wait while no primary answers, its lease stays until it expires. A plain copy still exits only once the lease has ended or its retries have.
 
 **Tests.** `tests/faults/test_copy_loses_primary.py`, and the expected failure `tests/known_issues/test_copier_abandons_its_lease.py`.
+
+**A regression of this fix.** The rerun of an earlier tester's script showed that the copier now reported a current standby before the end of its lease was in the log. After a switch at that moment, the new primary kept the lease, and a purge
+waited for it. The copier now waits up to 2 s for that end (`test_current_standby_does_not_inherit_the_lease_of_its_copier`, with `--long`).

@@ -68,3 +68,16 @@ def test_copy_gets_its_root_and_the_lease_ends_at_the_next_primary(cluster, stan
     assert process.is_running() if follows else process.wait_for_exit() == 0
     assert read_tables(standby.start_primary().connect()) == TABLES
     assert process.wait_for_exit() == 0
+
+
+@pytest.mark.page_store
+def test_current_standby_does_not_inherit_the_lease_of_its_copier(cluster, standby, pytestconfig):
+    if not pytestconfig.getoption("--long"):
+        pytest.skip("needs --long; the copier waits for the end of its lease for only 2 s")
+    primary = cluster.start_primary()
+    write_tables(primary.connect(), TABLES)
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "/log/", "delay_ms": 700})
+    copier = Copier(cluster, standby)
+    wait_until(lambda: "the standby is current" in copier.process.read_log(), "the standby is current")
+    copier.process.kill()
+    assert not is_lease_open(standby.start_primary())

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "admin/bulk_load/pinned_database.h"
 #include "admin/copy/checkpoint_shipper.h"
 #include "admin/copy/erasure_shipper.h"
@@ -10,6 +12,7 @@
 namespace fstore::copy {
 namespace {
 
+constexpr Duration kLeaseReleaseTimeout = 2s;
 constexpr Duration kStopPollInterval = 50ms;
 constexpr Duration kRestartDelay = 1s;
 
@@ -71,8 +74,13 @@ class StandbyCopier {
     ++progress_.resynchronization_count;
     Status status = output_.run_task(supervise_task(ship_checkpoint(pinned.get()), pinned.get()));
     if (pinned) {
-      lease_release_ = std::jthread(
-          [pinned = std::move(pinned)](const std::stop_token& stop_token) { pinned->release_lease(stop_token); });
+      std::packaged_task release([pinned = std::move(pinned)](const std::stop_token& stop_token) mutable {
+        std::exchange(pinned, nullptr)->release_lease(stop_token);
+      });
+      const std::future<void> released = release.get_future();
+      lease_release_ = std::jthread(std::move(release));
+      // A standby whose log lacks the end of the lease would keep it after a switch.
+      released.wait_for(kLeaseReleaseTimeout);
     }
     return status;
   }
