@@ -11,4 +11,7 @@
 
 **Cost.** A standby that has the whole log before the gap, but not the segment after it, also answers `DIVERGED` for that one position.
 
+**Open, and new with this fix.** Another independent tester (a model) showed that nodes of 0.5.0 on such a promoted standby accept the source's later tokens, probably because that version does not merge overlapping gaps.
+The fix stays, since the old bug affected every version, and this one ends with the upgrade. Shortening the source's origin in the root, so that the gaps do not overlap, was not tried.
+
 **Test.** `tests/faults/test_standby_of_repaired_source.py`.
