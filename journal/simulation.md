@@ -76,6 +76,11 @@ Seeds 0 to 14,999 ran on 027d0f8e, and the rest on c5e5fef1, which differs by on
 | 86684 | The simulator crashed, because a fault chose among the objects of an empty prefix | Fixed; the seed passes |
 | 93627 | A write timed out while one of three log nodes hung | The check was wrong: a second member's disk was smaller than the first batch, and its empty generation counted as trimmed. The members must now end at the same batch before the fault. |
 
+## Seeds for 0.6.0
+
+The whole 100,000 were not run. About 21,800 seeds from 3,000 on ran before the simulated clocks changed, and one failed, [through a fault of the simulator](bug-simulator-drops-first-frames-of-link.md).
+On 94316963, 16,044 seeds from 0 on passed. Two small fixes of the root's update and of the copier followed.
+
 ## How often each mutation is caught
 
 | Mutation | Removes | Failing seeds of 3,000 | Main check |

@@ -90,6 +90,9 @@ def classify_result(result: ToolResult, has_short_lease: bool) -> str:
         return INTERRUPTED
     if result.args == "copy":
         patterns[UNSTORED_LOG] = "the log nodes may hold acknowledged writes"
+        # The state can leave the window during such a copy. The checker accepts this code only for one that has.
+        if "copying without a lease" in result.stdout:
+            patterns[BEFORE_HISTORY] += "|no longer has the segment|NoSuchKey"
     if has_short_lease:
         patterns |= {"INDETERMINATE": "imported or none", INTERRUPTED: "after SIGTERM|lease|is not open"}
     codes = (code for code, pattern in patterns.items() if re.search(f" error .*({pattern})", result.stdout))
