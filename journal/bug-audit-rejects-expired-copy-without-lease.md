@@ -6,4 +6,4 @@
 
 **Cause.** The test was wrong. Nothing keeps a state outside the window without a lease, but the audit recognized only the message `is before the history` as such a refusal.
 
-**Fix.** For a copy without a lease, a missing object counts as that refusal. As before, the checker accepts it only if the state has left the window by the end of the copy. The tool's message does not name the window, which would be clearer.
+**Fix.** For a copy of a past state without a lease, a missing segment counts as that refusal. An independent reviewer (a model) narrowed it to that case. As before, the checker accepts it only if the state has left the window by the end of the copy. The tool's message does not name the window, which would be clearer.

@@ -79,7 +79,7 @@ def format_time(monotonic_time: float) -> str:
     return datetime.fromtimestamp(monotonic_time + offset_s, UTC).isoformat()
 
 
-def classify_result(result: ToolResult, has_short_lease: bool) -> str:
+def classify_result(result: ToolResult, has_short_lease: bool, has_past_target: bool = False) -> str:
     if result.returncode == 0:
         return "OK"
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
@@ -90,9 +90,10 @@ def classify_result(result: ToolResult, has_short_lease: bool) -> str:
         return INTERRUPTED
     if result.args == "copy":
         patterns[UNSTORED_LOG] = "the log nodes may hold acknowledged writes"
-        # The state can leave the window during such a copy. The checker accepts this code only for one that has.
-        if "copying without a lease" in result.stdout:
-            patterns[BEFORE_HISTORY] += "|no longer has the segment|NoSuchKey"
+        # The state can leave the window during a copy without a lease. The checker verifies that it has.
+        has_lease = "copying without a lease" not in result.stdout or "continuing with a lease" in result.stdout
+        if has_past_target and not has_lease:
+            patterns[BEFORE_HISTORY] += "|no longer has the segment"
     if has_short_lease:
         patterns |= {"INDETERMINATE": "imported or none", INTERRUPTED: "after SIGTERM|lease|is not open"}
     codes = (code for code, pattern in patterns.items() if re.search(f" error .*({pattern})", result.stdout))
@@ -153,7 +154,8 @@ class HistoryOperator(Operator):
         options |= {"lease": f"{SHORT_LEASE_S if interruption else LONG_LEASE_S}s", "temp_dir": self._tools.directory}
         result = self._tools.run_tool(command, interruption=interruption, **options)
         operation.reply_time = time.monotonic()
-        operation.code, operation.result = classify_result(result, bool(interruption)), result.stdout[-390:]
+        operation.code = classify_result(result, bool(interruption), "at" in options or "position" in options)
+        operation.result = result.stdout[-390:]
 
     def _begin_export(self, origin: str, prefix: bytes, state: PastState) -> Operation:
         return self._begin_operation(Request([("EXPORT", origin)], {"AFTER": 0}, past_state=state), prefix)
