@@ -73,6 +73,7 @@ def test_lost_object_is_reported(cluster, cursor):
     assert "damaged: purges" in run_command(cluster, "inspect", verify=True).stdout
 
 
+@pytest.mark.released
 def test_release_ignores_the_marker(cluster, cursor, released_binary):
     assert cluster.store.list_objects("purge-marker")
     cluster.binary = released_binary
